@@ -1,6 +1,6 @@
 # A removed issuer was accepted behind a cut, and after `recover`
 
-**Found by** a model-run review of [the earlier fix](sign-in-removed-issuer-outlasts-apply.md), and then shown on real processes.
+**Found by** a model-run review of [the earlier fix](sign-in-removed-issuer-outlasts-apply.md), and then shown on real processes. A model-run outside test of the operator's tools also found it, with top-ups after `recover`.
 
 **How it showed.** Two of five hosts were cut off, with the gateway and two of a group's three replicas. `apply` removed an issuer on the other side, and returned 0. The issuer's token then read its account with 200. After `recover` on the cut-off side, the gateway still took the token.
 

@@ -36,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +145,38 @@ class ProviderSignInTest extends CommandTest {
             assertThat(cluster.control().pid(cluster.gateway(0))).isEqualTo(pid);
         } finally {
             provider.stop(0);
+        }
+    }
+
+    @Test
+    void anIssuerThatIsRemovedFromAStoppedClusterIsRefusedBeforeTheEditIsApplied() throws Exception {
+        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("k").generate();
+        HttpServer provider = publish(key);
+        Path d = dir.resolve("d");
+        Path file = Files.writeString(dir.resolve("t.yaml"), SHAPE + issuers(provider));
+        String token = token(key, 3_600);
+        try (TestCluster cluster = TestCluster.up(d, file.toString())) {
+            URI gateway = cluster.gateway(0).url();
+            cluster.control().killAll();
+            Files.writeString(d.resolve("topology.yaml"), SHAPE);
+            tallowpay("init", "--dir", d).ok();
+            Cluster edited = Cluster.open(d);
+            edited.start(edited.localDaemons());
+
+            Eventually.until("the issuer to be refused", () -> refuses(gateway, token));
+
+            tallowpay("apply", "--dir", d, "--topology", file).ok();
+            Eventually.until("the issuer to be accepted again", () -> status(gateway, token) == 200);
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    private static boolean refuses(URI gateway, String token) {
+        try {
+            return status(gateway, token) == 401;
+        } catch (CompletionException notListeningYet) {
+            return false;
         }
     }
 

@@ -143,6 +143,10 @@ class RepairTest extends CommandTest {
             String old = control.token("shopper:ann", Duration.ofHours(1));
             cluster.write("operator:o", "POST /v1/top-ups", "k", "{\"shopper\": \"ann\", \"amount\": 1}");
             assertRefused("needs no recovery", "recover", "--dir", d);
+            // No view follows this start, so nothing has made the agent look.
+            tallowpay("stop", "--dir", d, "gateway-0").ok();
+            tallowpay("rotate", "--dir", d, "token").ok();
+            tallowpay("start", "--dir", d, "gateway-0").ok();
             control.kill(List.of(control.daemon("control-0")));
             Folders.delete(control.folder().list(d, "control-*").getFirst());
             assertThat(tallowpay("status", "--dir", d).ok()).endsWith("tallowpay recover --dir " + d);

@@ -71,6 +71,12 @@ final class Supervision {
             }
 
             @Override
+            public Set<Integer> runningNow() {
+                look();
+                return running();
+            }
+
+            @Override
             public boolean sharesDirectory() {
                 return playsSeveralHosts;
             }
@@ -88,6 +94,11 @@ final class Supervision {
         };
     }
 
+    /** One at a time, so that an earlier look never replaces a later one. */
+    private synchronized void look() {
+        running = processes.runningIds();
+    }
+
     boolean isIdle() {
         return stopping.isEmpty();
     }
@@ -96,7 +107,7 @@ final class Supervision {
     void follow(Cluster cluster) {
         Map<Integer, Node> before = nodes;
         nodes = cluster.view().getNodesList().stream().collect(Collectors.toMap(Node::getId, node -> node));
-        running = processes.runningIds();
+        look();
         for (int id : running) {
             if (!nodes.containsKey(id)
                     ? id < cluster.view().getNextId()
@@ -121,7 +132,7 @@ final class Supervision {
 
     void work(Cluster cluster) {
         if (cluster.topology().resilience().restart() || !asked.isEmpty()) {
-            running = processes.runningIds();
+            look();
         }
         if (asked.isEmpty()) {
             return;
@@ -140,7 +151,7 @@ final class Supervision {
             launchedAt = System.nanoTime();
             asked.removeAll(ids);
             interrupted.removeAll(ids);
-            running = processes.runningIds();
+            look();
         }
     }
 
@@ -193,7 +204,7 @@ final class Supervision {
                     } else {
                         processes.terminate(id);
                     }
-                    running = processes.runningIds();
+                    look();
                 } finally {
                     stopping.remove(id);
                 }

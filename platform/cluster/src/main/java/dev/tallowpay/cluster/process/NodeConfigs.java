@@ -10,6 +10,7 @@ import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.config.LinkConfig;
 import dev.tallowpay.node.config.NodeConfig;
+import dev.tallowpay.node.config.PendingEdit;
 import dev.tallowpay.node.config.Tls;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -91,6 +92,10 @@ public final class NodeConfigs {
                 link(cluster, daemon.host().address(), folder.dir().relativize(folder.linkSecret())),
                 cluster.topology().publicAdmin(),
                 plan.retryShare(),
-                plan.turnPause());
+                plan.turnPause(),
+                Optional.of(new PendingEdit(
+                                cluster.view().getSpecVersion(),
+                                cluster.topology().shared()))
+                        .filter(_ -> folder.topologies().awaitsApply()));
     }
 }

@@ -98,7 +98,7 @@ public record Neighbours(Cluster cluster) {
     }
 
     private String estrangement(ClusterState view) {
-        return Views.succeeds(view, cluster.view()) || Views.succeeds(cluster.view(), view)
+        return view.getIdentity().getCluster() == cluster.view().getIdentity().getCluster()
                 ? "is on the other side of a recovery. Run 'recover' on the host that missed it"
                 : "belongs to another cluster. On the host that is to join the other, run 'down', and start from a copy of the other's folder without its data";
     }

@@ -97,8 +97,17 @@ public final class Bootstrap {
                                     .getState()))
                     .toList();
             if (!stragglers.isEmpty()) {
-                return install(stragglers, known);
+                // Those who know of later decisions may still be making them.
+                return states.stream()
+                        .filter(view -> Views.succeeds(known, view)
+                                && view.getVersion() > known.getPredecessor().getVersion())
+                        .max(Comparator.comparingLong(ClusterState::getVersion))
+                        .map(ahead -> requireNoLeader(ahead).thenCompose(_ -> install(stragglers, known)))
+                        .orElseGet(() -> install(stragglers, known));
             }
+            refuseIf(
+                    states.stream().anyMatch(view -> Views.isRecoveredFrom(view, known)),
+                    "other hosts have recovered already, from a view that lacks this host's changes to the store or its issuers, so it cannot join them. Keep its data. To go on from this host instead, run 'down' on those, and then this again");
             List<Host> own = survivors.stream()
                     .filter(host -> !isForeign(
                             views.getOrDefault(Cluster.endpoint(host), Response.getDefaultInstance())

@@ -110,7 +110,7 @@ public final class HostAgent {
 
     private String install(ClusterState offered) {
         if (Views.succeeds(offered, cache.view())) {
-            outdated.addAll(launcher.running());
+            outdated.addAll(launcher.runningNow());
             starts.clear();
         }
         cache.install(offered);

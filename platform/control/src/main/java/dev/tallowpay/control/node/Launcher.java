@@ -9,6 +9,11 @@ public interface Launcher {
     /** The ids of the nodes that are running, whoever started them. One that is stopping still counts. */
     Set<Integer> running();
 
+    /** The same, for a caller that must not miss a node which somebody else has started since the last look. */
+    default Set<Integer> runningNow() {
+        return running();
+    }
+
     /** Whether the nodes of other hosts keep their folders in the same directory. */
     boolean sharesDirectory();
 

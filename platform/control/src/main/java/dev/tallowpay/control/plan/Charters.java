@@ -8,6 +8,7 @@ import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
 import dev.tallowpay.control.state.SlotTable;
+import dev.tallowpay.control.state.Views;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Host;
@@ -107,7 +108,8 @@ public final class Charters {
                 .setNextId(newest.getNextId() + LEAP)
                 .setPredecessor(Predecessor.newBuilder()
                         .setIdentity(newest.getIdentity())
-                        .setVersion(newest.getVersion()))
+                        .setVersion(newest.getVersion())
+                        .setPlacementSha256(Views.placementSha256(newest)))
                 .setIdentity(newest.getIdentity().toBuilder().setIncarnation(random.nextLong() | 1));
         int key = Math.max(
                         Keys.newest(newest.getTokenKeys()),

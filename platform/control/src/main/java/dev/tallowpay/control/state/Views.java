@@ -2,6 +2,9 @@ package dev.tallowpay.control.state;
 
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Identity;
+import dev.tallowpay.control.wire.Predecessor;
+import dev.tallowpay.control.wire.Tier;
+import dev.tallowpay.files.Sha256;
 
 /** Which of two copies of a cluster's state may take the other's place. */
 public final class Views {
@@ -18,12 +21,33 @@ public final class Views {
     }
 
     /**
-     * Whether the later is of a cluster that was recovered from the earlier's, with all that this knows. Whoever knows
-     * more has gone on with the old cluster, and must never pass for a part of the new one.
+     * Whether the later is of a cluster that was recovered from the earlier's, with all that this knows of where the data is
+     * and of removed issuers. Whoever knows more of those must never pass for a part of the new cluster.
      */
     public static boolean succeeds(ClusterState later, ClusterState earlier) {
-        return later.hasPredecessor()
-                && sameCluster(later.getPredecessor().getIdentity(), earlier.getIdentity())
-                && earlier.getVersion() <= later.getPredecessor().getVersion();
+        Predecessor predecessor = later.getPredecessor();
+        return isRecoveredFrom(later, earlier)
+                && (earlier.getVersion() <= predecessor.getVersion()
+                        || (earlier.getVersion() < later.getVersion()
+                                && earlier.getSpec().getIssuerRemovals()
+                                        <= later.getSpec().getIssuerRemovals()
+                                && placementSha256(earlier).equals(predecessor.getPlacementSha256())));
+    }
+
+    /** From any version of the other's cluster. */
+    public static boolean isRecoveredFrom(ClusterState view, ClusterState other) {
+        return view.hasPredecessor() && sameCluster(view.getPredecessor().getIdentity(), other.getIdentity());
+    }
+
+    public static String placementSha256(ClusterState view) {
+        Cluster cluster = new Cluster(view);
+        ClusterState.Builder placement = ClusterState.newBuilder()
+                .addAllNodes(cluster.nodes(node -> node.getTier() == Tier.STORE && node.hasSeat()))
+                .addAllSlots(view.getSlotsList())
+                .setMove(view.getMove())
+                .setNextGroup(view.getNextGroup());
+        cluster.storeGroups(_ -> true)
+                .forEach(group -> placement.addGroups(group.toBuilder().clearPreferredSeat()));
+        return Sha256.of(placement.build().toByteArray());
     }
 }

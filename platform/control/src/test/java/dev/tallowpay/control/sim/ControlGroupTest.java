@@ -295,4 +295,53 @@ final class ControlGroupTest {
                 .doesNotContainAnyElementsOf(before.getTokenKeys().getKeysList());
         assertThat(sim.cluster().nodes(Tier.CONTROL)).hasSize(3);
     }
+
+    @Test
+    void aHostThatReturnsWithALaterViewJoinsTheRecoveredCluster() {
+        Sim sim = recoveredWithout(Topologies.spec("a b c", 1, 3).setSettings("later"));
+
+        sim.finish(sim.recover("a"));
+
+        assertThat(sim.machine("a").view().getIdentity())
+                .isEqualTo(sim.machine("c").view().getIdentity());
+    }
+
+    @Test
+    void oneThatKnowsOfALaterChangeToTheStoreFoundsNoSecondCluster() {
+        Spec.Builder moved = Topologies.spec("a b c", 1, 3);
+        moved.getHostsBuilder(2).clearTiers().addAllTiers(Cluster.STATELESS_TIERS);
+        Sim sim = recoveredWithout(moved);
+        ClusterState before = sim.machine("a").view();
+
+        assertThatThrownBy(() -> sim.finish(sim.recover("a"))).hasMessageContaining("have recovered already");
+        assertThat(sim.machine("a").view().getIdentity()).isEqualTo(before.getIdentity());
+    }
+
+    /** Expected to fail: see journal/bugs/ops-recover-splits-returning-host.md. It passes for as long as the bug shows. */
+    @Test
+    void oneWhoseViewHasDroppedTheRecoveredHostsStillFoundsASecondCluster() {
+        Sim sim = recoveredWithout(Topologies.spec("a b", 1, 3));
+
+        ClusterState second = sim.finish(sim.recover("a"));
+
+        assertThat(second.getIdentity())
+                .as("this known issue seems cured: expect a refusal")
+                .isNotEqualTo(sim.machine("c").view().getIdentity());
+    }
+
+    /** Host c misses the change, and recovers alone. Then host a returns. */
+    private static Sim recoveredWithout(Spec.Builder change) {
+        Sim sim = Sim.of(13, Topologies.spec("a b c", 1, 3));
+        sim.machine("c").crash();
+        sim.world.runFor(5 * SECONDS);
+        sim.finish(sim.apply(change));
+        sim.machine("a").crash();
+        sim.machine("b").crash();
+        sim.judge.follow(sim.judge.latest().getIdentity());
+        sim.machine("c").boot();
+        sim.finish(sim.recover("c"));
+        sim.world.runFor(10 * SECONDS);
+        sim.machine("a").boot();
+        return sim;
+    }
 }

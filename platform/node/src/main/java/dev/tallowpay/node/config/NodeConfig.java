@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +34,10 @@ public record NodeConfig(
         LinkConfig link,
         boolean publicAdmin,
         double retryShare,
-        Duration turnPause) {
+        Duration turnPause,
+        Optional<PendingEdit> edit) {
+    private static final String EDIT = "edit.";
+    private static final String EDITED_SPEC = "edited.spec";
     private static final String MOVED = "moved.";
 
     public String format() {
@@ -53,6 +58,10 @@ public record NodeConfig(
                         .map(member -> member.getAddress() + ":" + member.getPort())
                         .collect(Collectors.joining(" ")));
         link.contact().addresses().forEach((moved, address) -> keys.setProperty(MOVED + moved, address));
+        edit.ifPresent(pending -> {
+            keys.setProperty(EDITED_SPEC, Long.toString(pending.specVersion()));
+            pending.settings().toMap().forEach((key, value) -> keys.setProperty(EDIT + key, value));
+        });
         Tls tls = link.tls();
         if (tls != null) {
             keys.setProperty("tls.authority", tls.authority().toString());
@@ -91,7 +100,10 @@ public record NodeConfig(
                 new LinkConfig(get(keys, "address"), folder.resolve(get(keys, "link.key")), contact(keys), tls),
                 Boolean.parseBoolean(get(keys, "admin.public")),
                 Double.parseDouble(get(keys, "retry.share")),
-                Duration.ofNanos(Long.parseLong(get(keys, "turn.pause.nanos"))));
+                Duration.ofNanos(Long.parseLong(get(keys, "turn.pause.nanos"))),
+                Optional.ofNullable(keys.getProperty(EDITED_SPEC))
+                        .map(version ->
+                                new PendingEdit(Long.parseLong(version), SharedSettings.of(under(keys, EDIT)))));
     }
 
     private static Contact contact(Properties keys) {
@@ -100,9 +112,13 @@ public record NodeConfig(
                         .filter(member -> !member.isEmpty())
                         .map(NodeConfig::endpoint)
                         .toList(),
-                keys.stringPropertyNames().stream()
-                        .filter(key -> key.startsWith(MOVED))
-                        .collect(Collectors.toMap(key -> key.substring(MOVED.length()), key -> get(keys, key))));
+                under(keys, MOVED));
+    }
+
+    private static Map<String, String> under(Properties keys, String prefix) {
+        return keys.stringPropertyNames().stream()
+                .filter(key -> key.startsWith(prefix))
+                .collect(Collectors.toMap(key -> key.substring(prefix.length()), key -> get(keys, key)));
     }
 
     private static Endpoint endpoint(String text) {

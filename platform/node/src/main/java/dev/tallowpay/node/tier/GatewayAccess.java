@@ -8,6 +8,7 @@ import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.oidc.SignIn;
+import dev.tallowpay.node.config.PendingEdit;
 import dev.tallowpay.node.config.SharedSettings;
 import dev.tallowpay.rpc.Loop;
 import io.netty.handler.ssl.SslContext;
@@ -15,20 +16,23 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a gateway's issuers and origins those of the view. */
 final class GatewayAccess {
+    private final Optional<PendingEdit> edit;
     private final Path providerKeys;
     private final Loop loop;
     private Access access;
     private int removals;
     private @Nullable SignIn signIn;
 
-    GatewayAccess(ClusterState view, Path providerKeys, Loop loop) {
+    GatewayAccess(ClusterState view, Optional<PendingEdit> edit, Path providerKeys, Loop loop) {
+        this.edit = edit;
         this.providerKeys = providerKeys;
         this.loop = loop;
-        access = SharedSettings.of(view).access();
+        access = accessIn(view);
         removals = view.getSpec().getIssuerRemovals();
         signIn = signInFor(access.issuers());
     }
@@ -39,7 +43,7 @@ final class GatewayAccess {
 
     /** Call on the loop. The change is in force when this returns, since the next heartbeat says so. */
     void follow(ClusterState view, GatewayRole gateway) {
-        Access next = SharedSettings.of(view).access();
+        Access next = accessIn(view);
         if (!next.issuers().equals(access.issuers()) || view.getSpec().getIssuerRemovals() != removals) {
             if (signIn != null) {
                 // It answers the requests that wait for it first.
@@ -57,5 +61,10 @@ final class GatewayAccess {
 
     private @Nullable SignIn signInFor(List<Issuer> issuers) {
         return issuers.isEmpty() ? null : new SignIn(issuers, removals, providerKeys, loop, InstantSource.system());
+    }
+
+    private Access accessIn(ClusterState view) {
+        return edit.map(pending -> pending.narrow(view))
+                .orElseGet(() -> SharedSettings.of(view).access());
     }
 }

@@ -43,7 +43,7 @@ public final class GatewayCode {
         wrapping.require(Keys.current(view.getTokenKeys()).getSecret());
         keys = keysOf(view);
         catchUp = SharedSettings.of(view).catchUp();
-        access = new GatewayAccess(view, config.dataDir().resolveSibling(config.name() + ".jwks"), loop);
+        access = new GatewayAccess(view, config.edit(), config.dataDir().resolveSibling(config.name() + ".jwks"), loop);
         settings = access.firstSettings(
                 address, new TokenKeys(() -> keys, view.getSalt().toByteArray()), tls);
         memory = new ReportFile(config.dataDir().resolveSibling(config.name() + ".rate"));

@@ -27,7 +27,16 @@ class NodeConfigTest {
                 List.of(Endpoint.newBuilder().setAddress("::1").setPort(7).build()), Map.of("b", "b.example"));
         var link = new LinkConfig("::1", Path.of("link.key"), contact, new Tls(Path.of("ca.pem"), files, files));
         var config = new NodeConfig(
-                4, "store-0", "a", Path.of("view"), Path.of("store-0"), link, true, 0.1, Duration.ofNanos(500));
+                4,
+                "store-0",
+                "a",
+                Path.of("view"),
+                Path.of("store-0"),
+                link,
+                true,
+                0.1,
+                Duration.ofNanos(500),
+                Optional.of(new PendingEdit(7, SharedSettings.of(Map.of("cors_origins", "https://a.example")))));
 
         assertThat(NodeConfig.read(Files.writeString(dir.resolve("node"), config.format())))
                 .isEqualTo(config);

@@ -17,6 +17,8 @@ import java.util.Map;
  * machines return one by one.
  */
 final class Absences {
+    private static final int MOST_DOUBLINGS = 8;
+
     private final Observations heard;
     private Map<Integer, Long> missedSince = Map.of();
     private long updatedAt;
@@ -72,8 +74,11 @@ final class Absences {
                 .isPresent();
     }
 
+    /** Each successor that was given up doubles the wait for the next, or slow starts would breed replicas without end. */
     boolean isOverdue(Cluster cluster, Node replica) {
-        return heard.now() - missedSince.getOrDefault(replica.getId(), heard.now()) >= repairAfterNanos(cluster);
+        int givenUp = Math.clamp(cluster.holdersOf(replica.getSeat()).size() - 2L, 0, MOST_DOUBLINGS);
+        return heard.now() - missedSince.getOrDefault(replica.getId(), heard.now())
+                >= repairAfterNanos(cluster) << givenUp;
     }
 
     /** Whether a change may give up waiting for the host. */

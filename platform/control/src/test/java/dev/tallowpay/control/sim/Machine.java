@@ -36,6 +36,9 @@ final class Machine implements Launcher {
     int side;
 
     long frozenUntil;
+    /** How long a new process takes to wake. */
+    long startNanos;
+
     boolean destroyed;
     /** It sends no envelopes, but its replicas still reach their groups. */
     boolean muted;

@@ -43,8 +43,8 @@ final class PlantedBugTest {
                     new Mutant(
                             "a repair does not wait",
                             "leader/Absences",
-                            "heard.now()) >= repairAfterNanos(cluster)",
-                            "heard.now()) >= repairAfterNanos(cluster) / 4"),
+                            "repairAfterNanos(cluster) << givenUp",
+                            "repairAfterNanos(cluster) / 4 << givenUp"),
                     new RepairTest()::aReplicaThatReturnsInTimeIsLeftAlone),
             new Planted(
                     new Mutant("all repairs run at once", "leader/ReplicaSteps", "MAX_COPIES = 3;", "MAX_COPIES = 30;"),

@@ -25,6 +25,7 @@ abstract class Program {
     final ViewCache cache;
     final long startedAt;
 
+    private final long readyAt;
     private boolean alive;
     private ClusterState keyedView = ClusterState.getDefaultInstance();
     private ByteString keyedFile = ByteString.EMPTY;
@@ -35,6 +36,7 @@ abstract class Program {
         this.cache = cache;
         sim = machine.sim;
         startedAt = sim.world.now();
+        readyAt = startedAt + machine.startNanos;
         long offset = sim.world.random.nextLong();
         env = new Environment(
                 Endpoint.newBuilder().setAddress(machine.address).setPort(port).build(),
@@ -68,7 +70,7 @@ abstract class Program {
     /** Once the machine is awake, unless the process has died by then. */
     void run(Event event) {
         if (alive && !isAwake()) {
-            later(machine.frozenUntil - sim.world.now(), event);
+            later(wakesAt() - sim.world.now(), event);
         } else if (alive) {
             try {
                 event.happen();
@@ -91,7 +93,11 @@ abstract class Program {
     }
 
     boolean isAwake() {
-        return alive && sim.world.now() >= machine.frozenUntil;
+        return alive && sim.world.now() >= wakesAt();
+    }
+
+    private long wakesAt() {
+        return Math.max(readyAt, machine.frozenUntil);
     }
 
     boolean reaches(Program other) {

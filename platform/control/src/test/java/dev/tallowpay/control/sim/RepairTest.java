@@ -107,6 +107,24 @@ final class RepairTest {
     }
 
     @Test
+    void aRepairEndsThoughEverySuccessorIsSlowerToStartThanTheWaitForIt() {
+        Sim sim = Sim.of(14, Topologies.spec(SIX_HOSTS, 1, 3));
+        for (String host : List.of("a", "b", "c", "d", "e", "f")) {
+            sim.machine(host).startNanos = 3 * REPAIR_AFTER;
+        }
+        Node lost = sim.cluster().nodes(node -> node.getTier() == Tier.STORE).getFirst();
+
+        sim.kill(Cluster.name(lost));
+        sim.world.runFor(12 * REPAIR_AFTER);
+
+        assertThat(sim.judge.repairs).isEqualTo(3);
+        assertThat(sim.cluster().holdersOf(lost.getSeat()))
+                .singleElement()
+                .extracting(Node::getStage)
+                .isEqualTo(Node.Stage.SERVING);
+    }
+
+    @Test
     void copiesToAFullDiskHoldUpNoOtherRepair() {
         Sim sim = Sim.of(13, Topologies.spec(SIX_HOSTS, 6, 3));
         sim.cluster()

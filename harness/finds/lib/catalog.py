@@ -2,11 +2,13 @@
 import os
 import re
 import shutil
+from collections import Counter
 from pathlib import Path
 
 FINDS = Path(__file__).resolve().parent.parent
 KNOWN_ISSUES = FINDS.parent.parent / "docs" / "known-issues.md"
 MARKS = ("always", "sometimes", "alone")
+JAVA_MARK = '@Tag("known-issue")'
 
 
 def rows(name):
@@ -33,14 +35,39 @@ def disagreements(marks, every):
     ]
 
 
-def untested(marks, every):
-    """Each script of a fixed bug names the Java tests that stand for it in CI, and those exist."""
-    fixed, root = rows("fixed.txt"), FINDS.parent.parent
-    tests = {"-"} | {
-        path.stem
+def java_tests():
+    root = FINDS.parent.parent
+    return [
+        path
         for sources in ("*/*/src/test", "*/*/*/src/test")
         for path in root.glob(f"{sources}/**/*Test.java")
-    }
+    ]
+
+
+def unmatched():
+    """A class has one test tagged known-issue for each known issue that names it."""
+    named = Counter(re.findall(r"`(\w+Test)`, expected to fail", KNOWN_ISSUES.read_text()))
+    tagged = Counter(
+        path.stem for path in java_tests() for _ in range(path.read_text().count(JAVA_MARK))
+    )
+    return [
+        *(
+            f"{test}: {tagged[test]} with {JAVA_MARK}, but {named[test]} in known-issues.md"
+            for test in sorted(named | tagged)
+            if named[test] != tagged[test]
+        ),
+        *(
+            f"known-issues.md: no test shows {line}"
+            for line in KNOWN_ISSUES.read_text().splitlines()
+            if line.startswith("- ") and not re.search(r"/run\)|Test`, expected to fail", line)
+        ),
+    ]
+
+
+def untested(marks, every):
+    """Each script of a fixed bug names the Java tests that stand for it in CI, and those exist."""
+    fixed = rows("fixed.txt")
+    tests = {"-"} | {path.stem for path in java_tests()}
     closed = [name for name in every if name not in marks]
     return [
         *(f"fixed.txt: {name} names no test" for name in closed if not fixed.get(name)),

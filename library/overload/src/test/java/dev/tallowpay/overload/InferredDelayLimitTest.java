@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class InferredDelayLimitTest extends LimitBehaviour {
@@ -19,6 +20,7 @@ class InferredDelayLimitTest extends LimitBehaviour {
     }
 
     /** Expected to fail: see journal/inferred-shares.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void onSomeSeedsAColdCallerIsStillSqueezedOut() {
         assertThat(LongStream.rangeClosed(1, 20)

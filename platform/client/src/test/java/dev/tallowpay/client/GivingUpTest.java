@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -139,6 +140,7 @@ class GivingUpTest {
     }
 
     /** Expected to fail: see journal/bugs/clients-slow-token-outlasts-patience.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aSupplierThatIgnoresInterruptsStillHoldsItsCallerPastThePatience() throws Exception {
         var token = new CompletableFuture<String>();

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,7 @@ class SeedingTest {
     }
 
     /** A known issue: see journal/bugs/ops-second-restore-shares-identity.md. */
+    @Tag("known-issue")
     @Test
     void expectedToFailSoIsEachRestoreOnSeveralHosts() throws IOException {
         Blueprint saved = init(HOSTS);

@@ -41,6 +41,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,7 @@ class OldCommandsTest {
     }
 
     /** A known issue: see journal/bugs/store-quoted-key-answers-for-bare-key.md. */
+    @Tag("known-issue")
     @Test
     void expectedToFailAKeyThatWasClosedInQuotesLeavesTheBareKeyOpen() throws IOException {
         beginInFormat1();

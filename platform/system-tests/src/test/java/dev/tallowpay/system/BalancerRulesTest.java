@@ -37,6 +37,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -236,6 +237,7 @@ class BalancerRulesTest {
         }
     }
 
+    @Tag("known-issue")
     @Test
     void aFrozenGatewayIsShunnedThoughItsCallersHadLeft() throws Exception {
         var frozen = new ServerSocket(0, 4 * KEYS, InetAddress.getLoopbackAddress());

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class StockTest extends Shop {
@@ -132,6 +133,8 @@ class StockTest extends Shop {
         place(Calls.checkout(world.subjectOn(1, "shopper:other"), "k", merchant, "pot", 1, 100));
     }
 
+    /** Expected to fail its goal, a sale: see journal/bugs/record-replay-takes-last-unit.md. */
+    @Tag("known-issue")
     @Test
     void aBuyerWhoComesDuringAStalledReplayKeepsItsKeyOpen() {
         beginAReplayThatStalls();

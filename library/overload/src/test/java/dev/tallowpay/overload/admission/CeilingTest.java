@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,7 @@ class CeilingTest {
     }
 
     /** Expected to fail: see journal/bugs/ceiling-misses-young-traffic.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aCutOfYoungTrafficStillPassesForTheEndOfABatch() {
         server.traffic(2000, 7_000, 10_000, UNMARKED);

@@ -6,6 +6,7 @@ import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +66,7 @@ class DipTest {
     }
 
     /** Expected to fail: see journal/bugs/rests-add-to-an-earlier-pause.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aDipThatEndsBeforeTheAnswersStillHoldsBackASurge() {
         allAnswerAfter(1_100);

@@ -6,6 +6,7 @@ import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +87,7 @@ class OverdueTest {
     }
 
     /** Expected to fail: see journal/bugs/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aWaitThatBeginsOnAFullBookStillTurnsBookedRetriesAway() {
         assertThat(turnedAwayByALateWaitOf(0)).isZero();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +113,7 @@ class SpareTest {
     }
 
     /** Expected to fail: see journal/bugs/closes-in-line-refused-late.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aRequestThatAStallFindsUnderTheCeilingIsStillRefusedLate() {
         server.traffic(2000, 0, 10_000, caller -> {});

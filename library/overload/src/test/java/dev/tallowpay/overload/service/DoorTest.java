@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,7 @@ class DoorTest {
     }
 
     /** Expected to fail: see journal/bugs/library-edge-refuses-after-rest.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void theEdgeStillRefusesFreshKeysAfterALongRest() {
         assertThat(refusedOfABurstAfter(40, true, true))

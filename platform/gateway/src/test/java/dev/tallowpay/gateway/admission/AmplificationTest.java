@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -213,6 +214,7 @@ class AmplificationTest {
      * Expected to fail its goal: see journal/admission-core.md. It passes for as long as the bug shows. The bound must hold, and
      * the loss must not grow.
      */
+    @Tag("known-issue")
     @ParameterizedTest
     @CsvSource({
         "STALL,  160, 160, 480,  0.5, 40,  4,  1, 0.88,  0.9",
@@ -279,6 +281,7 @@ class AmplificationTest {
     }
 
     /** Expected to fail: see journal/bugs/clients-hurried-callers-of-one-frozen-gateway.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void notAllHurriedCallersOfOneFrozenGatewayFinish() {
         Figures figures =

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,7 @@ class HandoverTest {
     }
 
     /** Expected to fail: see journal/bugs/clients-nginx-rolling-restart-loses.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aStopStillRefusesThoseWhoWaitForTheCeiling() {
         hiccupFrom = 9 * SECOND;

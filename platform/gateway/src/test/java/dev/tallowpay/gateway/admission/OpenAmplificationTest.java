@@ -8,6 +8,7 @@ import dev.tallowpay.gateway.admission.Simulation.Figures;
 import dev.tallowpay.gateway.admission.Simulation.Load;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +25,7 @@ class OpenAmplificationTest {
                 argumentSet("a delay of 25 s", new Load(2, 4000, 30, 0), List.of(new Mishap(DELAY, 2, 10, 35)), 1));
     }
 
+    @Tag("known-issue")
     @ParameterizedTest
     @MethodSource("cases")
     void stillBreaksTheBound(Load load, List<Mishap> mishaps, int seed) {

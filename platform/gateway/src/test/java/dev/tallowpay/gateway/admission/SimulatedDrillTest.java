@@ -11,6 +11,7 @@ import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,12 +59,14 @@ class SimulatedDrillTest {
     }
 
     /** Expected to fail: see journal/overdraft-for-booked-retries.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aDelayAtSomeLightGatewaysStillPassesTheBound() {
         assertThat(brokenIn(2089)).isEqualTo("behind ");
     }
 
     /** Expected to fail: see journal/tickets-under-the-ceiling.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aCrashJustAsAStallEndsStillPassesTheBound() {
         var drill = new SimulatedDrill(DesignComparison.silence(38), CatchUp.PACED, 38);

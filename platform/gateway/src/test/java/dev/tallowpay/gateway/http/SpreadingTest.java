@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SpreadingTest {
@@ -43,6 +44,7 @@ class SpreadingTest {
     }
 
     /** Expected to fail: see journal/bugs/gateway-quota-keeps-helpers.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void underAQuotaOfOneCoreTheyAreStillUsedThoughNothingIsShed() {
         assertThat(periodsSpread(1_000, 1, false))

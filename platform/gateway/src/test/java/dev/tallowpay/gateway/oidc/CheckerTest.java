@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,6 +201,7 @@ class CheckerTest {
     }
 
     /** Expected to fail: see journal/bugs/sign-in-flood-crowds-out-new-tokens.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aFloodOverNewConnectionsStillCrowdsOutANewTokenFromItsAddress() {
         for (int i = 1; i < MAX_QUEUED; i++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Raft;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -49,6 +50,8 @@ class LateFounderTest {
         group.settle();
     }
 
+    /** Expected to fail its goal. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void oneEmptiedDiskStopsTheGroupUntilItIsPutBack() {
         Image whole = second.image();

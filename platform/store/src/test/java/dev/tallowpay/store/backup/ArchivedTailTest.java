@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,6 +105,7 @@ class ArchivedTailTest {
     }
 
     /** A known issue: see journal/catching-up-from-the-archive.md. */
+    @Tag("known-issue")
     @Test
     void expectedToFailHistoriesThatTouchDifferentShoppersAreMerged() throws Exception {
         pay(old, Build.ownersOn(0, 2, "shopper:", 2).getLast(), "own");

@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +143,7 @@ class FileHistoryTest {
     }
 
     /** A known issue: see journal/large-store.md. */
+    @Tag("known-issue")
     @Test
     void expectedToFailARebuildCopiesAboutAsMuchAfterFourTimesTheArchivedHistory() throws IOException {
         Checkouts checkouts = new Checkouts(1_000, 100);

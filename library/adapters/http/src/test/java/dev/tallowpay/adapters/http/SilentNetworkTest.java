@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,7 @@ class SilentNetworkTest {
     }
 
     /** Expected to fail: see journal/bugs/public-guarded-client-keeps-dead-connection.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aClientThatWasWrappedReadyBuiltStillStays() throws Exception {
         GuardedHttpClient.turnOffHiddenRetries();

@@ -21,6 +21,18 @@ A dip by two thirds and a cut of most callers bring the same requests at the sam
 - A close is no answer, since a dying balancer closes its connections too. A connection that has answered once may close.
 - An HTTP/2 client that is sending must reply to the PING, which shows that no requests are stuck ahead of the reply. For an idle one, TCP's acknowledgement is enough.
 
+## Checks
+
+800 HTTP/2 devices with a connection each sent one checkout a second to real processes, on busy cores. Ratios count the answers that they got, which a hiccup of the store can bunch.
+
+| Three in four devices | 1120b0c4 | With the roll call |
+|---|---|---|
+| Rest for 4 s, and then all send twice as much | 2,265 got `retry_budget` | No refusal |
+| Lose their packets for 4 s | Not run | 1.08x |
+| Lose them for 1 s | 1.16x, 1.17x | 1.18x, 1.19x. A first run, whose windows held 800 calls and not 1,000, had 1.24x. |
+
+Of 180 simulated drills with new seeds, two broke a promise, and both do so on 1120b0c4. Those drills have no roll call.
+
 ## Wrong guesses
 
 - **That answers prove a dip.** All answer at the moment when a short cut ends, a tick before the traffic shows that it is back. The fall must now outlast the answers by three ticks.

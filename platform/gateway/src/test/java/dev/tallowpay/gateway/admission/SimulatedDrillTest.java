@@ -74,6 +74,14 @@ class SimulatedDrillTest {
         assertThat(drill.run().broken()).isEqualTo("behind ");
     }
 
+    /** Expected to fail: see journal/bugs/cut-after-freeze-passes-the-bound.md. It passes for as long as the bug shows. */
+    @Test
+    void aCutJustAfterAShortFreezeStillPassesTheBoundAtTheGateways() {
+        var drill = new SimulatedDrill(DesignComparison.silence(759), CatchUp.PACED, 759);
+
+        assertThat(drill.run().broken()).as("this known issue seems cured").isEqualTo("gateway ");
+    }
+
     private static String brokenIn(long storm) {
         var drill = new SimulatedDrill(DesignComparison.storm(storm), CatchUp.PACED, storm);
         return drill.run().broken();

@@ -9,3 +9,5 @@
 **Fix.** The whole group [goes to the end of its archived log](../catching-up-from-the-archive.md) first. That page has the options and the cost.
 
 **Tests.** `StrandedSlotsTest.lostWritesInSlotsThatNeverMovedComeBackFromTheArchive`, which also kills a replica in the middle, and `ArchivedTailTest`.
+
+**The same mistake elsewhere.** If the newest data was put back on one replica alone, that replica refused its folder, and `accept-loss` gave its writes up without a word. It now fails unless it has `--give-up` (`StrandedSlotsTest.writesThatOneReplicaStillHasAreNotGivenUp`).

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.cut.ArchiveCut;
@@ -223,6 +224,42 @@ class StrandedSlotsTest extends CommandTest {
         }
     }
 
+    @Test
+    void writesThatOneReplicaStillHasAreNotGivenUp() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
+            Cluster control = cluster.control();
+            List<Slot> stores = control.slots(Tier.STORE);
+            List<Slot> last = stores.subList(2, 3);
+            Path data = control.dataDir(last.getFirst());
+            setPrices(cluster);
+            copy(control, stores);
+            checkOut(cluster, "first", false);
+            control.stop(stores);
+            Folders.copy(data, dir.resolve("newest"));
+            putBack(control, stores);
+            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+            control.stop(last);
+            Folders.delete(data);
+            Files.move(dir.resolve("newest"), data);
+            control.start(last);
+            awaitRole(control, last, "refused");
+            awaitRole(control, stores, "leader");
+
+            assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).err())
+                    .contains("may hold the lost writes");
+            assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0, "--give-up")
+                            .ok())
+                    .contains("Giving up whatever");
+        }
+    }
+
+    private static void awaitRole(Cluster control, List<Slot> stores, String role) {
+        Eventually.until(
+                "the role " + role,
+                () -> control.status(stores).stream()
+                        .anyMatch(node -> node.facts().path("role").asText().equals(role)));
+    }
+
     /** One replica has halted for it, and has then crashed. */
     private static void interruptACatchUp(Cluster control) throws IOException {
         List<Slot> first = control.slots(Tier.STORE).subList(0, 1);
@@ -235,14 +272,7 @@ class StrandedSlotsTest extends CommandTest {
         }
         control.kill(first);
         control.start(first);
-        Eventually.until(
-                "it to say so",
-                () -> control.status(first)
-                        .getFirst()
-                        .facts()
-                        .path("role")
-                        .asText()
-                        .equals("halted"));
+        awaitRole(control, first, "halted");
     }
 
     /** In one step, so that no upload can make a folder in the archive's place. */
@@ -256,7 +286,7 @@ class StrandedSlotsTest extends CommandTest {
     private static boolean hasCutAfter(Path archive, Instant time) {
         try (ArchiveCut cut = ArchiveCut.open(ArchiveLocation.of(archive), Optional.empty(), Optional.empty(), false)) {
             return cut.time().isAfter(time);
-        } catch (IOException noneYet) {
+        } catch (IOException | InputException noneYet) {
             return false;
         }
     }

@@ -60,6 +60,9 @@ public final class AcceptedLoss {
         if (!groups.numbers().contains(group)) {
             throw new InputException("there is no store group " + group);
         }
+        if (groups.has(group, "refused") && groups.has(group, "leader") && groups.says(group, LOST)) {
+            giveUpRefusedFolder(group);
+        }
         if (catchUp(groups, group)) {
             groups = awaitComparison(group);
             if (!groups.says(group, LOST)) {
@@ -82,6 +85,15 @@ public final class AcceptedLoss {
             stocktaking.run();
         }
         return Files.exists(unbooked);
+    }
+
+    private void giveUpRefusedFolder(int group) throws IOException {
+        if (!giveUp) {
+            throw new IOException(
+                    "a replica of store group %s has refused its folder, which may hold the lost writes; 'status' names it. Start the group from that data, or empty that folder, or add --give-up"
+                            .formatted(group));
+        }
+        report.accept("Giving up whatever only the refused folder of store group %s holds.".formatted(group));
     }
 
     private boolean catchUp(Groups groups, int group) throws IOException {

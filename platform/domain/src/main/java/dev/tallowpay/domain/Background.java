@@ -43,12 +43,18 @@ public final class Background {
     }
 
     public void command(int shard, Command.Builder command, Consumer<Answer> answered, Consumer<Cause> failed) {
+        command(shard, command, answered, () -> failed.accept(Cause.UNAVAILABLE), failed);
+    }
+
+    /** Runs {@code rejected} if the shard answers that it did nothing. */
+    public void command(
+            int shard, Command.Builder command, Consumer<Answer> answered, Runnable rejected, Consumer<Cause> failed) {
         ask(
                 shard,
                 Request.newBuilder().setAfterMs(latestMs).setCommand(command),
                 answer -> {
                     if (answer.hasRejection()) {
-                        failed.accept(Cause.UNAVAILABLE);
+                        rejected.run();
                     } else {
                         answered.accept(answer);
                     }

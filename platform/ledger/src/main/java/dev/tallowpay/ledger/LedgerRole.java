@@ -33,7 +33,7 @@ public final class LedgerRole implements Role {
         lostOrders = new LostOrders(reads, routing, completeness);
         var store = new Background(node, Flow.SETTLEMENT, openingCredit);
         settlement = new Settlement(node, store);
-        ReservationSweep.start(store, routing, settlement::isFirstFor);
+        ReservationSweep.start(store, routing, settlement);
         checkouts = new Checkouts(node.loop(), settlement, new Shortages(store, routing, settlement));
         credits = new CreditWatch(node.loop(), settlement, completeness);
     }

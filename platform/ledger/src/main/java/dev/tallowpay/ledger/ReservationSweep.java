@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntPredicate;
 
 /**
  * Brings back the units of checkouts that never came to pay. It only asks: for each reservation that is overdue, the shopper's shard
@@ -33,27 +32,34 @@ final class ReservationSweep {
     /** For each shopper's shard. More would crowd out settlement, which carries the releases. */
     private static final int FENCES_AT_ONCE = 8;
 
+    /** The first ledger of a merchant's shard may be cut off from a shopper's, so those behind it sweep too, less often. */
+    private static final int SWEEPS_PER_BACKUP = 3;
+
     private final Background store;
     private final Routing routing;
-    private final IntPredicate responsibleFor;
+    private final Settlement settlement;
     private final BitSet reading = new BitSet();
 
     /** By the shopper's shard, so that one which is down holds up no other. */
     private final Map<Integer, Lane> lanes = new HashMap<>();
 
-    private ReservationSweep(Background store, Routing routing, IntPredicate responsibleFor) {
+    private long sweeps;
+
+    private ReservationSweep(Background store, Routing routing, Settlement settlement) {
         this.store = store;
         this.routing = routing;
-        this.responsibleFor = responsibleFor;
+        this.settlement = settlement;
     }
 
-    static void start(Background store, Routing routing, IntPredicate responsibleFor) {
-        store.node().loop().every(PERIOD, new ReservationSweep(store, routing, responsibleFor)::sweep);
+    static void start(Background store, Routing routing, Settlement settlement) {
+        store.node().loop().every(PERIOD, new ReservationSweep(store, routing, settlement)::sweep);
     }
 
     private void sweep() {
+        boolean backupsTurn = ++sweeps % SWEEPS_PER_BACKUP == 0;
         store.node().roster().groups().stream()
-                .filter(shard -> responsibleFor.test(shard) && !reading.get(shard))
+                .filter(shard -> settlement.isFirstFor(shard) || (backupsTurn && settlement.watches(shard)))
+                .filter(shard -> !reading.get(shard))
                 .forEach(shard -> read(shard, 0));
     }
 
@@ -84,21 +90,38 @@ final class ReservationSweep {
     private void fence(Overdue overdue) {
         for (Overdue.Item item : overdue.getReservationsList()) {
             int shard = routing.shardOf(Party.SHOPPER.subject(item.getShopper()));
-            lanes.computeIfAbsent(shard, Lane::new).due.add(item);
+            lanes.computeIfAbsent(shard, Lane::new).add(item);
         }
-        lanes.values().forEach(Lane::sendMore);
+        lanes.values().forEach(Lane::goOn);
     }
 
     private final class Lane {
         final int shard;
         final SequencedSet<Overdue.Item> due = new LinkedHashSet<>();
+
+        /** Their keys may be in an archive that is down. They go back one at a time, so that they hold up no others. */
+        final SequencedSet<Overdue.Item> rejected = new LinkedHashSet<>();
+
         int underWay;
 
         Lane(int shard) {
             this.shard = shard;
         }
 
-        void sendMore() {
+        void add(Overdue.Item item) {
+            if (!rejected.contains(item)) {
+                due.add(item);
+            }
+        }
+
+        void goOn() {
+            if (due.size() < FENCES_AT_ONCE && !rejected.isEmpty()) {
+                due.add(rejected.removeFirst());
+            }
+            sendMore();
+        }
+
+        private void sendMore() {
             while (underWay < FENCES_AT_ONCE && !due.isEmpty()) {
                 Overdue.Item item = due.removeFirst();
                 Fence.Builder fence = Fence.newBuilder()
@@ -108,7 +131,12 @@ final class ReservationSweep {
                         .setReservation(item.getReservation())
                         .setEpoch(ThreadLocalRandom.current().nextLong() | 1);
                 underWay++;
-                store.command(shard, Command.newBuilder().setFence(fence), this::answered, _ -> failed());
+                store.command(
+                        shard,
+                        Command.newBuilder().setFence(fence),
+                        this::answered,
+                        () -> setAside(item),
+                        _ -> failed());
             }
         }
 
@@ -117,6 +145,12 @@ final class ReservationSweep {
             if (answer.hasNotHere()) {
                 routing.learn(answer.getNotHere());
             }
+            goOn();
+        }
+
+        private void setAside(Overdue.Item item) {
+            underWay--;
+            rejected.add(item);
             sendMore();
         }
 

@@ -146,6 +146,13 @@ final class Settlement {
         return !stopped && (relay == null || relay.firstInLine());
     }
 
+    /** Whether this ledger is among the first few in the shard's line. */
+    boolean watches(int shard) {
+        return !stopped
+                && duties.stream()
+                        .anyMatch(duty -> duty.watcher() && duty.relay().equals(relays.get(shard)));
+    }
+
     long lagMillis() {
         return duties.stream()
                 .filter(Duty::watcher)

@@ -4,8 +4,11 @@ import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Keeps the promises of a node's dependencies: a call is sent once, starts only in time, and ends by its deadline. */
@@ -30,6 +33,9 @@ final class Network {
     /** The longest that one message has kept that link to itself. */
     Duration longestTurn = Duration.ZERO;
 
+    /** Callers, each with a callee that its calls do not reach. */
+    final Set<List<Host>> cut = new HashSet<>();
+
     private long linkFreeAt;
 
     Network(Random random) {
@@ -50,6 +56,9 @@ final class Network {
             }
         };
         from.after(Duration.ofNanos(remaining), () -> end.accept(new Reply.Unknown(Cause.EXPIRED)));
+        if (cut.contains(List.of(from, to))) {
+            return;
+        }
         carry(to, call.body().length, () -> {
             if (!call.context().deadline().expiredAt(to.nanos())) {
                 Objects.requireNonNull(to.handler)

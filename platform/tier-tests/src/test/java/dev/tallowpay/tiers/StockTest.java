@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StockTest extends Shop {
     StockTest() throws IOException {
@@ -208,18 +210,62 @@ class StockTest extends Shop {
         world.ask(Calls.limit(merchant, "many", "pot", 100, hidden));
         world.shardOf(shopper).freeze();
         for (int i = 1; i <= hidden; i++) {
-            Command.Builder command = Command.newBuilder();
-            command.getReserveBuilder()
-                    .setMerchant(Party.MERCHANT.id(merchant))
-                    .setShopper(Party.SHOPPER.id(i == hidden ? world.subjectOn(1, "shopper:other") : shopper))
-                    .setKey(Key.newBuilder().setText(Names.text("k" + i)))
-                    .addLines(OrderLine.newBuilder().setSku("pot").setQuantity(1));
-            world.shards.get(1).command(command);
+            orphan(i == hidden ? world.subjectOn(1, "shopper:other") : shopper, "k" + i);
         }
 
         world.time.pass(Duration.ofSeconds(6));
 
         assertThat(stock()).isOne();
+    }
+
+    @Test
+    void fencesThatNeedADeadArchiveHoldUpNoOthers() {
+        world.ask(Calls.limit(merchant, "many", "pot", 100, 21));
+        Service serving = Objects.requireNonNull(world.shardOf(shopper).handler);
+        Answer.Builder dead = Answer.newBuilder();
+        dead.getRejectionBuilder().setReason(dev.tallowpay.store.api.v4.Rejection.Reason.ARCHIVE_UNAVAILABLE);
+        world.shardOf(shopper).handler = (call, done) -> {
+            Command command =
+                    call.as(dev.tallowpay.store.api.v4.Request.parser()).getCommand();
+            if (command.getFence().getKey().getUtf8().startsWith("old")) {
+                world.time.after(Duration.ofMillis(300), () -> done.accept(Reply.Answer.of(dead.build())));
+            } else {
+                serving.call(call, done);
+            }
+        };
+        for (int i = 0; i < 20; i++) {
+            orphan(shopper, "old" + i);
+        }
+        orphan(shopper, "new");
+
+        world.time.pass(Duration.ofSeconds(6));
+        assertThat(stock()).isOne();
+
+        world.shardOf(shopper).handler = serving;
+        world.time.pass(Duration.ofSeconds(3));
+        assertThat(stock()).isEqualTo(21);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void unitsReturnWhileOneLedgerIsCutOffFromTheShoppersShard(int ledger) {
+        orphan(shopper, "k");
+        world.network.cut.add(List.of(world.ledgers.get(ledger).host(), world.shardOf(shopper)));
+
+        world.time.pass(Duration.ofSeconds(12));
+
+        assertThat(stock()).isEqualTo(3);
+    }
+
+    /** Reserves a unit that nobody will pay for. */
+    private void orphan(String buyer, String key) {
+        Command.Builder command = Command.newBuilder();
+        command.getReserveBuilder()
+                .setMerchant(Party.MERCHANT.id(merchant))
+                .setShopper(Party.SHOPPER.id(buyer))
+                .setKey(Key.newBuilder().setText(Names.text(key)))
+                .addLines(OrderLine.newBuilder().setSku("pot").setQuantity(1));
+        world.shards.get(1).command(command);
     }
 
     @Test

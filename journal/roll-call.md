@@ -19,7 +19,7 @@ A dip by two thirds and a cut of most callers bring the same requests at the sam
 - Each gateway judges only its own callers (`Dip`). One that doubts goes on asking for the ceiling, which binds all. So the reports are unchanged, and a gateway of an earlier release simply doubts.
 - One failed call ends the excuse for that fall. So does a gateway that is away, or a token that cannot be checked. A gateway that has just started or woken excuses nothing.
 - A close is no answer, since a dying balancer closes its connections too. A connection that has answered once may close.
-- An HTTP/2 client that is sending must reply to the PING, which shows that no requests are stuck ahead of the reply. For an idle one, TCP's acknowledgement is enough.
+- Only the reply to an HTTP/2 PING is an answer. It comes from the caller itself, and shows that no requests are stuck ahead of it.
 
 ## Checks
 
@@ -36,9 +36,10 @@ Of 180 simulated drills with new seeds, two broke a promise, and both do so on 1
 ## Wrong guesses
 
 - **That answers prove a dip.** All answer at the moment when a short cut ends, a tick before the traffic shows that it is back. The fall must now outlast the answers by three ticks.
+- **That TCP's acknowledgement is an answer.** It let HTTP/1.1 and idle clients take part, and [let 4.2x through behind a TCP balancer](bugs/balancer-answers-roll-call.md). The figures under Options are from that version.
 - That a flow under the ceiling cannot be excused. The first real run, on starved cores, still refused 1,855. We take it that a hiccup had left a ceiling, as in [this case](bugs/rests-add-to-an-earlier-pause.md), which was traced.
 
 ## Cost
 
 A counter for each request, and up to 32 probes for each loop, four times a second, during a fall.
-One device in the sample that is out of reach spoils the excuse: if 2% are, about half of a loop's roll calls fail (calculated). A balancer that ends TCP and adds no `X-Forwarded-For` answers in its callers' place.
+One device in the sample that is out of reach spoils the excuse: if 2% are, about half of a loop's roll calls fail (calculated). So does one that uses HTTP/1.1, or does not read its idle connection. A proxy that speaks HTTP/2 to the gateways and adds no `X-Forwarded-For` can answer in its callers' place.

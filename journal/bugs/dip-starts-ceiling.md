@@ -15,7 +15,7 @@ But another outside check dropped the packets of three HTTP/2 devices in four. A
 
 **Fix.** [A roll call](../roll-call.md) of the callers from before the fall excuses it only if all answer. And a fall that is over 2 s old is a silence only for the flows that fell with it; the others are judged by their own sum.
 
-**Tests.** `DipTest` and `EndedImportTest` had the expected failures, and keep the cuts that both earlier fixes let through. `RollTest` has the probes. [The script](../../harness/finds/load-dip-holds-back-surge/run) got 2,041 refusals from 1120b0c4, and now gets none. With `--cut` the surge is still held.
+**Tests.** `DipTest` and `EndedImportTest` had the expected failures, and keep the cuts that both earlier fixes let through. `RollTest` has the probes. HTTP/2 devices got 2,265 refusals from 1120b0c4, and now get none.
 
-**Left.** Callers behind a proxy, or whose connections have closed, cannot answer, so there the bound wins. A dip that ends before the answers count still starts a ceiling: see [rests in a row](rests-add-to-an-earlier-pause.md).
+**Left.** Callers [who use HTTP/1.1](balancer-answers-roll-call.md), are behind a proxy, or have closed their connections cannot answer, so there the bound wins. [The script](../../harness/finds/load-dip-holds-back-surge/run) uses HTTP/1.1, and is expected to fail. A dip that ends before the answers count still starts a ceiling: see [rests in a row](rests-add-to-an-earlier-pause.md).
 The search for capacity was not changed back.

@@ -54,7 +54,6 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private long backlogPing;
     private long backlogPingAt;
     private int probesOut;
-    private boolean spokeSinceProbe;
 
     Http2Session(Connection connection) {
         this.connection = connection;
@@ -88,7 +87,6 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void onInput(int bytes) {
-        spokeSinceProbe = true;
         OptionalLong cutAt = link.onInput(connection.now());
         if (cutAt.isPresent()) {
             connection.age().pinAtCut(cutAt.getAsLong());
@@ -290,17 +288,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     void probe() {
         probesOut++;
-        spokeSinceProbe = false;
         ping(PROBE_PING);
         connection.flush();
     }
 
-    /**
-     * Many clients do not read an idle connection, so there TCP's acknowledgement must do. One that is sending must reply,
-     * which shows that no requests are stuck on its side of a slow link.
-     */
+    /** The reply queues behind the caller's requests, so it also shows that none is stuck. */
     boolean answeredProbe() {
-        return spokeSinceProbe ? probesOut <= 0 : connection.delivery() == LinkWatch.Delivery.ACKNOWLEDGED;
+        return probesOut <= 0;
     }
 
     /** It speaks of the streams that we opened, and we open none. */

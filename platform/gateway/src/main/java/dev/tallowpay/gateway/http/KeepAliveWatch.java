@@ -20,6 +20,12 @@ final class KeepAliveWatch {
     /** Admission has forgotten a silence by then. */
     private static final Duration LONGEST_WATCH = Duration.ofSeconds(65);
 
+    /** An acknowledgement stands for the time until the next probe. */
+    private static final long PROBE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** The kernel's most, so that a cut does not end the connection while it is watched. */
+    private static final int PROBES = 127;
+
     private final Loop loop;
     private final LongConsumer onAlive;
 
@@ -54,10 +60,10 @@ final class KeepAliveWatch {
         try {
             probeOnly(quiet);
             if (quiet != null && quiet.isActive()) {
-                long acknowledgedAt = KeepAlive.acknowledgedAt(quiet, now);
+                long acknowledgedAt =
+                        now - Duration.ofMillis(quiet.tcpInfo().lastAckRecv()).toNanos();
                 if (acknowledgedAt - latestAt > PERIOD_NANOS) {
-                    // It stands for the time until the next probe.
-                    onAlive.accept(acknowledgedAt + Math.min(now - acknowledgedAt, KeepAlive.PERIOD_NANOS));
+                    onAlive.accept(acknowledgedAt + Math.min(now - acknowledgedAt, PROBE_NANOS));
                 }
             }
         } catch (ChannelException closedOnAnotherLoop) {
@@ -69,11 +75,16 @@ final class KeepAliveWatch {
     }
 
     private void probeOnly(@Nullable EpollSocketChannel channel) {
-        if (probed != null && !probed.equals(channel)) {
-            KeepAlive.end(probed);
+        if (probed != null && !probed.equals(channel) && probed.isActive()) {
+            probed.config().setKeepAlive(false);
         }
-        if (channel != null && !channel.equals(probed)) {
-            KeepAlive.begin(channel);
+        if (channel != null && !channel.equals(probed) && channel.isActive()) {
+            // In this order the kernel counts the second from the last packet, and not from now.
+            channel.config()
+                    .setTcpKeepIntvl(1)
+                    .setTcpKeepCnt(PROBES)
+                    .setKeepAlive(true)
+                    .setTcpKeepIdle(1);
         }
         probed = channel;
     }

@@ -6,12 +6,15 @@ import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
 import dev.tallowpay.overload.admission.RollCall;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,17 +44,36 @@ class RollTest {
         gateway.close();
     }
 
+    @Test
+    void aCallerWhoRepliesToThePingMayThenLeave() throws IOException {
+        long fellAt;
+        try (var wire = new Http2Wire(gateway.socket(), true)) {
+            CompletableFuture<Boolean> answer;
+            // On a slow machine, a reply may come too late.
+            do {
+                fellAt = now();
+                wire.call(Call.checkout("k"));
+                answer = call(fellAt);
+                Http2Wire.Frame frame;
+                do {
+                    frame = wire.readFrame();
+                } while (frame.type() != Http2FrameTypes.PING);
+            } while (!answer.join());
+            hangUp(wire);
+        }
+        assertThat(call(fellAt).join()).isTrue();
+    }
+
+    /** A TCP balancer goes on acknowledging for callers who are cut off from it. */
     @ParameterizedTest
     @EnumSource
-    void aCallerWhoRestsAnswersWithoutReadingAndMayThenLeave(Protocol protocol) throws IOException {
+    void anAcknowledgementByTcpIsNoAnswer(Protocol protocol) throws IOException {
         long fellAt = now();
         try (Wire wire = protocol.over(gateway.socket())) {
             wire.call(Call.checkout("k"));
 
-            assertThat(call(fellAt).join()).isTrue();
-            hangUp(wire);
+            assertThat(call(fellAt).join()).isFalse();
         }
-        assertThat(call(fellAt).join()).isTrue();
     }
 
     @ParameterizedTest
@@ -71,6 +93,8 @@ class RollTest {
         long fellAt = now();
         try (Wire wire = protocol.over(gateway.socket())) {
             wire.call(Call.checkout("k").set(header, "192.0.2.1"));
+            var replies = new FutureTask<>(wire::read);
+            Thread.ofVirtual().start(replies);
 
             assertThat(call(fellAt).join()).isFalse();
         }

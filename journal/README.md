@@ -25,6 +25,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [An overdraft in place of the line of retries](overdraft-for-booked-retries.md): a retry that holds a slot does not queue.
 - [Tickets under the ceiling](tickets-under-the-ceiling.md): who gives way when more was booked than a silence leaves.
 - [The 38 overload issues](overload-issues.md): what became of each, and the core's size.
+- [A roll call tells a dip from a cut](roll-call.md)
 
 ## Overload
 
@@ -112,6 +113,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Continuous backup](continuous-backup.md): logs in the archive, cut by time.
 - [The store's CPU after format 4](store-cpu.md): what format 4 added, and what was won back.
 - [A group with 150 million checkouts](large-store.md): its restart, rebuild and cold reads.
+- [Format 5, and waiting for reserved units](format-5.md)
 
 ## Operation
 
@@ -131,6 +133,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Three sites](three-sites.md): calls stay in their zone.
 - [Token keys that the link key does not give](wrapped-token-keys.md): a secret of their own.
 - [Removing groups, and dividing slots by load](shrinking-and-balancing.md): group numbers are never used again.
+- [Catching up from the archive](catching-up-from-the-archive.md)
+- [When an issuer's removal has ended](issuer-removals.md)
 
 ## JVMs and cold starts
 
@@ -158,6 +162,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Broken builds](broken-builds.md): showing that the checker can fail.
 - [Rivals](rivals.md): making them as good as we could.
 - [The outside audit](outside-audit.md): a check that has not read the code.
+- [Eased tests and allowances](eased-tests.md)
 
 ## Past runs
 

@@ -74,6 +74,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A repeated acceptance of a loss was not synced](store-repeated-acceptance-unsynced.md)
 - [A replica forgot that it had started empty](store-restarted-rebuild-counts-as-log.md)
 - [Holds after `accept-loss`](store-holds-after-accept-loss.md)
+- [A repair bred replicas if their start took longer than `repair_after`](core-repair-spawns-replicas-without-bound.md)
+- [A replica went on answering when it knew that a peer differed](store-disputed-replica-answers.md)
+- [No test showed that a watermark outlasts a power cut](store-watermark-outlasts-power-cut.md)
 
 ## Histories under faults, and money
 
@@ -133,6 +136,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A stalled group's shoppers sold out a healthy merchant](record-stalled-shoppers-sell-out-product.md)
 - [A wrong clock ended all holds, and then stopped time](record-wrong-clocks-end-or-freeze-holds.md)
 - [A top-up whose credit was lost is `unknown` for ever](shop-lost-top-up-stays-unknown.md)
+- [A settled order's refund got `order_not_settled`](shop-busy-disk-called-order-unsettled.md)
+- [Held units came on top of a stock that was set since](shop-held-units-top-up-a-new-stock.md)
+- [A dead group's reservations hid all others from the sweep](shop-sweep-sees-one-page.md)
 
 ## Backup and restore
 
@@ -157,6 +163,13 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A backup to a disk that was too small repeated its copy dozens of times](ops-backup-repeats-whole-copy.md)
 - [The first backup after an upgrade deleted the way back](ops-backup-replaces-the-way-back.md)
 - [A stale list hides the earlier release's newer backup](backup-stale-list-hides-newer.md)
+- [`accept-loss` gives up writes that the archive has](archive-accept-loss-gives-up-archived-writes.md)
+- [One dead group makes a restore lose the other groups' writes](archive-dead-group-holds-back-restore.md)
+- [Segments that the archive has lost are not sent again](archive-lost-segments-not-sent-again.md)
+- [A rollback goes unnoticed although the archive has the lost writes](archive-mark-lags-its-log.md)
+- [A chunk that a restore does not need stops it](archive-needless-chunk-blocks-restore.md)
+- [A new replica takes a bare mount point for the archive](archive-new-replica-signs-bare-mount-point.md)
+- [Hosts that `recover` left behind spoil the continuous backup](archive-rival-timeline-after-recover.md)
 
 ## Shape, folders and keys
 
@@ -282,6 +295,11 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [The last host was refused while the store waited for it](ops-upgrade-with-zones-locks-out-host.md)
 - [A host that gains the store tier shares a zone](ops-host-that-gains-store-shares-zone.md)
 - [A late host starts without its edited settings](ops-late-host-drops-its-settings.md)
+- [`recover` did not restart a node that was started by hand](ops-recover-skips-hand-started-node.md)
+- [`recover` on a host that returned founded a second cluster](ops-recover-splits-returning-host.md)
+- [A removed issuer was accepted behind a cut, and after `recover`](ops-removed-issuer-returns.md)
+- [An issuer that was removed from a stopped cluster was accepted when it started](ops-stopped-edit-keeps-removed-issuer.md)
+- [The upgrade dropped settings that only a tier's own hosts had](ops-upgrade-drops-tier-settings.md)
 
 ## The gateway and admission
 
@@ -342,6 +360,13 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [`accept-loss` takes a bare mount point for an archive without copies](archive-accept-loss-ignores-unmounted-archive.md)
 - [The loser's own kept copy hides its lost log](archive-kept-copy-hides-lost-log.md)
 - [New marks are hidden after the archive has lost objects](archive-marks-invisible-after-archive-loss.md)
+- [`DELETE` and a key's close ignored their bodies](api-delete-ignores-its-body.md)
+- [A stall found closes in their line, and they were refused late](closes-in-line-refused-late.md)
+- [A cut just after a short freeze passes the bound at the gateways](cut-after-freeze-passes-the-bound.md)
+- [After one short pause, no later rest was excused](rests-add-to-an-earlier-pause.md)
+- [An unreadable trust store ended every gateway](sign-in-bad-trust-store-ends-gateways.md)
+- [A request that could not wait for a provider's key got no ticket](sign-in-refusal-has-no-ticket.md)
+- [Tickets gave way where unmarked callers could have](tickets-give-way-to-unmarked-callers.md)
 
 ## Under load
 
@@ -375,6 +400,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Replays pass the bound](load-replays-pass-the-bound.md)
 - [Cart edits ignore the hot merchant](load-T9-carts-ignore-hot-merchant.md)
 - [A woken gateway closes new connections, however long their callers can wait](load-woken-gateway-drops-new-connections.md)
+- [Callers of a gateway that was silent for good stayed down](load-silent-gateway-holds-devices.md)
 
 ## The client, the library and balancers
 
@@ -463,6 +489,18 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [The client did not listen past a deadline that ended with its patience](conn-default-client-drops-answers-at-deadline.md)
 - [The client never left a silent URL that speaks HTTP/1.1](conn-http1-client-never-leaves-silent-url.md)
 - [A long poll made the client leave a healthy URL](clients-long-poll-counts-as-silence.md)
+- [A proxy's routine GOAWAY lost checkouts](clients-goaway-of-proxy-loses-checkouts.md)
+- [The gRPC guard dropped a close from another thread](clients-grpc-close-is-dropped.md)
+- [A timeout just as the answer came escaped the guard](clients-http-timeout-escapes-unwrapped.md)
+- [Hung token suppliers took threads without bound](clients-hung-suppliers-take-threads.md)
+- [The Java client hid that a top-up's credit was lost](clients-lost-top-up-says-applied.md)
+- [A long poll that nginx sent again expired, or waited twice](clients-nginx-expires-long-polls.md)
+- [An observing gRPC guard turned off its callers' retries](clients-observing-guard-forbids-retries.md)
+- [The Java client dialed only a name's first address](clients-only-first-address-is-dialed.md)
+- [One write paid from two accounts](clients-retry-pays-from-another-account.md)
+- [On a slow link, idle long polls and first calls failed](clients-slow-link-fails-calls.md)
+- [Three ways in which the API behind nginx differed from the manual](nginx-differs-from-the-manual.md)
+- [nginx kept sending to a frozen gateway, and to a dead machine's idle connections](nginx-keeps-feeding-a-frozen-gateway.md)
 
 ## The harness and the tests
 
@@ -480,3 +518,5 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Tests that had been eased](tests-made-strict.md)
 - [A search for tests that fail by chance](tests-that-fail-by-chance.md)
 - [Tests lost their ports](tests-lose-their-ports.md)
+- [The checker excused three things that break a promise](checker-excuses-too-much.md)
+- [Drill tests fail by chance: late refusals, and no goodput](drill-tests-fail-on-starved-cores.md)

@@ -25,6 +25,7 @@ import dev.tallowpay.control.wire.Tier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The control group's own life: how it begins, comes back and is replaced, and what goes on without it. */
@@ -318,6 +319,7 @@ final class ControlGroupTest {
     }
 
     /** Expected to fail: see journal/bugs/ops-recover-splits-returning-host.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void oneWhoseViewHasDroppedTheRecoveredHostsStillFoundsASecondCluster() {
         Sim sim = recoveredWithout(Topologies.spec("a b", 1, 3));

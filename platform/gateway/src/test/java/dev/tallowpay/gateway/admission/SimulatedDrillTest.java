@@ -75,6 +75,7 @@ class SimulatedDrillTest {
     }
 
     /** Expected to fail: see journal/bugs/cut-after-freeze-passes-the-bound.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
     @Test
     void aCutJustAfterAShortFreezeStillPassesTheBoundAtTheGateways() {
         var drill = new SimulatedDrill(DesignComparison.silence(759), CatchUp.PACED, 759);

@@ -11,6 +11,7 @@ import dev.tallowpay.control.state.StateMachine;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Heartbeat;
 import dev.tallowpay.control.wire.Host;
+import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.ReplicaReport;
 import dev.tallowpay.control.wire.Request;
@@ -135,12 +136,18 @@ record Replacement(Observations heard) {
                 "%s cannot go on without %s, since too few other replicas have its data; start it, let them catch up, or put their data back",
                 name,
                 Cluster.name(lost));
+        // While the group is led, its mark may be newer than any survivor's report.
+        AppliedWrites writes = new AppliedWrites(
+                reports,
+                heard.leader(group.getId()).isPresent()
+                        ? LogPosition.getDefaultInstance()
+                        : StateMachine.markOf(cluster.state(), group.getId()).getLastWrite());
         refuseIf(
                 !acceptLoss
                         && survivors.stream()
                                 .filter(node -> members.contains(node.getSeat().getReplica()))
                                 .flatMap(node -> heard.of(node).stream())
-                                .allMatch(member -> member.getReplica().getBelowWatermark()),
+                                .noneMatch(member -> writes.areOn(member.getReplica())),
                 "writes that %s had applied may be on %s alone; start it, put the newest data back, or add --accept-loss",
                 name,
                 Cluster.name(lost));

@@ -55,6 +55,12 @@ final class GroupModel {
     /** The replicas that say so of themselves. */
     final Set<Integer> belowWatermark = new TreeSet<>();
 
+    /** Replicas whose logs are as short, but which have not heard the watermark. */
+    final Set<Integer> unaware = new TreeSet<>();
+
+    /** Replicas that report neither the watermark nor the end of their logs. */
+    final Set<Integer> ofEarlierRelease = new TreeSet<>();
+
     /** Hosts on which a replica runs, but has no room for the group's data. */
     final Set<String> withoutRoom = new TreeSet<>();
 
@@ -286,7 +292,14 @@ final class GroupModel {
                 .setDiskFailing(lacksRoom(replica))
                 .setBelowWatermark(belowWatermark.contains(replica.replicaId()));
         if (replica.hasData()) {
-            report.addAllMembers(voters).addAllVoters(voters).setApplied(data.position());
+            int id = replica.replicaId();
+            LogPosition end = belowWatermark.contains(id) || unaware.contains(id)
+                    ? LogPosition.getDefaultInstance()
+                    : data.position();
+            report.addAllMembers(voters).addAllVoters(voters).setApplied(end);
+            if (!ofEarlierRelease.contains(id)) {
+                report.setLogEnd(end).setWatermark(unaware.contains(id) ? end : data.position());
+            }
         }
         if (replica.equals(leader)) {
             report.setLeader(LeaderReport.newBuilder()
@@ -295,7 +308,7 @@ final class GroupModel {
                             fed(replica).stream().map(NodeProgram::replicaId).toList())
                     .addAllVoters(voters)
                     .setDoubt(doubt)
-                    .setMark(data.position())
+                    .setMark(data.position().toBuilder().setLastWrite(data.position()))
                     .setTokenFloor(data.tokenFloor)
                     .setFormat(data.format)
                     .setLastMove(data.lastMove)

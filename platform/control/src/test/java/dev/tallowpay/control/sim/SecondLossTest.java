@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code replace} of one replica, while the others show signs of a second lost disk. */
@@ -40,6 +41,46 @@ class SecondLossTest {
         sim.store.group(0).oldDisks.add(2);
         assertThatThrownBy(() -> replace(false)).hasMessageContaining("has an old disk");
         replace(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aSurvivorThatHasNotHeardTheWatermarkVouchesForNothing(boolean earlierWitness, boolean earlierUnaware) {
+        GroupModel group = sim.store.group(0);
+        group.belowWatermark.add(1);
+        group.unaware.add(2);
+        if (earlierWitness) {
+            group.ofEarlierRelease.add(1);
+        }
+        if (earlierUnaware) {
+            group.ofEarlierRelease.add(2);
+        }
+        restartSurvivors();
+
+        assertThatThrownBy(() -> replace(false)).hasMessageContaining("may be on store-0 alone");
+        replace(true);
+    }
+
+    @Test
+    void theMarkShowsAWriteThatNoSurvivorHasHeardOf() {
+        sim.store.group(0).unaware.addAll(List.of(1, 2));
+        restartSurvivors();
+
+        assertThatThrownBy(() -> replace(false)).hasMessageContaining("may be on store-0 alone");
+    }
+
+    @Test
+    void afterAColdStartOneSurvivorWithEveryWriteIsEnough() {
+        sim.store.group(0).belowWatermark.add(1);
+        restartSurvivors();
+        replace(false);
+    }
+
+    @Test
+    void soundSurvivorsOfAnEarlierReleaseAreEnough() {
+        sim.store.group(0).ofEarlierRelease.addAll(List.of(1, 2));
+        restartSurvivors();
+        replace(false);
     }
 
     /** The group could not go on, and would have fenced the only replica that is sure to have every write. */
@@ -78,6 +119,11 @@ class SecondLossTest {
         sim.finish(sim.admin(admin -> admin.replace(List.of("store-0"), "", false)));
 
         assertThat(sim.cluster().node(successor)).isEmpty();
+    }
+
+    private void restartSurvivors() {
+        List.of("store-1", "store-2").forEach(sim::kill);
+        List.of("store-1", "store-2").forEach(sim::restart);
     }
 
     private void replace(boolean acceptLoss) {

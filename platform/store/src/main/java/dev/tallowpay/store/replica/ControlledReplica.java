@@ -83,16 +83,21 @@ final class ControlledReplica implements StoreReplica {
         reportedWrite = probation.watermark();
 
         Applier.Progress progress = applier.progress();
-        Position applied = progress.applied();
         ReplicaReport.Builder report = reportOn(raft)
                 .setDiskFailing(retention.diskFailing())
-                .setApplied(LogPosition.newBuilder().setIndex(applied.index()).setTerm(applied.term()))
+                .setApplied(toWire(progress.applied()))
+                .setWatermark(toWire(probation.watermark()))
+                .setLogEnd(toWire(probation.logEnd()))
                 .setBelowWatermark(probation.belowWatermark())
                 .setLacksHistory(ages.hasGoneBack() || (intake.open() && probation.lostHistory()));
         if (intake.open()) {
             report.setLeader(asLeader(progress));
         }
         return report.build();
+    }
+
+    private static LogPosition.Builder toWire(Position position) {
+        return LogPosition.newBuilder().setIndex(position.index()).setTerm(position.term());
     }
 
     private LeaderReport.Builder asLeader(Applier.Progress progress) {

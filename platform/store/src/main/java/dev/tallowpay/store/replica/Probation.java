@@ -331,6 +331,10 @@ final class Probation implements Service {
         return watermark.position();
     }
 
+    Position logEnd() {
+        return logEnd.get();
+    }
+
     boolean inDoubt() {
         if (trustedTerm == raft.term() || !leads()) {
             return false;

@@ -66,6 +66,22 @@ class WatermarkTest {
     }
 
     @Test
+    void aReplicaReportsItsWatermarkAndTheEndOfItsLog() {
+        shard.count();
+        long before = shard.leader().report().getLogEnd().getIndex();
+        assertThat(write("second")).isEqualTo(Outcome.APPLIED);
+
+        for (TestReplica replica : shard.replicas()) {
+            eventually().untilAsserted(() -> {
+                var report = replica.report();
+                assertThat(report.getWatermark().getIndex())
+                        .isGreaterThan(before)
+                        .isLessThanOrEqualTo(report.getLogEnd().getIndex());
+            });
+        }
+    }
+
+    @Test
     void theNewestDataServesAgainOnceItIsBack() throws IOException {
         write("second");
         restartAll(replica -> copy(replica, "newest"));

@@ -17,6 +17,6 @@ The JDK's source shows no other way in. It copies the headers to plain strings b
 **Fix.** `wrap` takes the builder, and the manual and the example use that. The guard builds its client with redirects off, and `RedirectingHttpClient` sends each hop as a guarded call. `Hop` has the JDK's rules for methods, credentials and TLS.
 Such a program can also keep the JDK's hidden retries off. One that wraps a built client works as before, and has the bug until it drops `.build()`.
 
-**Test.** `RedirectTest`. [The script](../../harness/finds/api-redirect-repeats-deadline/run) holds with the builder, and fails with a built client.
+**Test.** `RedirectTest`, whose case with a built client is expected to fail. [The script](../../harness/finds/api-redirect-repeats-deadline/run) holds with the builder, and fails with a built client.
 
 **Cost.** `previousResponse()` is empty. A redirect without a usable `Location` is returned, where the JDK throws.

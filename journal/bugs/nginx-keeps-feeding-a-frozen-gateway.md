@@ -13,3 +13,12 @@
 **Tests.** `BalancerRulesTest.aFrozenGatewayIsShunnedThoughItsCallersHadLeft` and `anIdleConnectionToAGatewayIsSoonClosed`, which failed on the old file.
 
 **Cost.** The addresses are listed twice. A request whose caller has left keeps its place until its deadline. Bursts that are over 2 s apart dial anew.
+
+A model-run check measured what it costs to wait for callers who have left, in one run of each file before the same three gateways.
+
+| Case | File of 1120b0c4 | Now |
+|---|---|---|
+| The ledger stalls, and 20 callers with deadlines of 30 s hang up after 1 s | None pays | All pay |
+| 768 connections, 150 reads a second that give up after 2 s, one gateway frozen for 10 s | About 100 a second are served throughout | The same for 7 s, and then almost none until the thaw |
+
+The wait stays, because without it a gateway that is frozen for good keeps its share for good. The manual gives both costs.

@@ -16,12 +16,14 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,13 +41,7 @@ class RedirectTest {
         var stay = (Stay.Admitted) new Door(Position.INNER, Clock.SYSTEM).enter(incoming, 0);
         var binding = stay.errand().bind();
         try (binding;
-                var peer = new Peer(exchange -> {
-                    claimed.add(Long.valueOf(exchange.getRequestHeaders().getFirst("Deadline-Ms")));
-                    int status = new CompletableFuture<Integer>()
-                            .completeOnTimeout(claimed.size() == 1 ? 302 : 200, 100, TimeUnit.MILLISECONDS)
-                            .join();
-                    pointingTo("/new", status).handle(exchange);
-                })) {
+                var peer = new Peer(slowlyRedirectingOnce(claimed))) {
             HttpRequest request = HttpRequest.newBuilder(peer.get().uri())
                     .timeout(Duration.ofSeconds(ownTimeoutSeconds))
                     .build();
@@ -56,6 +52,30 @@ class RedirectTest {
 
             assertThat(response.uri()).hasPath("/new");
             assertThat(claimed.get(1)).isLessThan(claimed.get(0) - 90);
+        }
+    }
+
+    /** Expected to fail: see journal/bugs/api-redirect-repeats-deadline.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aClientThatWasWrappedReadyBuiltStillRepeatsTheFirstClaim() throws Exception {
+        List<Long> claimed = new CopyOnWriteArrayList<>();
+        try (var peer = new Peer(slowlyRedirectingOnce(claimed))) {
+            Process caller = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-Djdk.httpclient.redirects.retrylimit=5",
+                            "--class-path=" + System.getProperty("java.class.path"),
+                            ReadyBuiltCaller.class.getName(),
+                            peer.get().uri().toString())
+                    .redirectErrorStream(true)
+                    .start();
+            String output = new String(caller.getInputStream().readAllBytes(), UTF_8);
+
+            assertThat(caller.waitFor()).as(output).isZero();
+            assertThat(claimed)
+                    .as("this known issue seems cured: expect the second hop to claim less")
+                    .containsExactly(claimed.get(0), claimed.get(0));
         }
     }
 
@@ -100,6 +120,16 @@ class RedirectTest {
         assertThat(new Hop(secure, Redirect.ALWAYS).next(302, toPlain)).isPresent();
     }
 
+    private static HttpHandler slowlyRedirectingOnce(List<Long> claimed) {
+        return exchange -> {
+            claimed.add(Long.valueOf(exchange.getRequestHeaders().getFirst("Deadline-Ms")));
+            int status = new CompletableFuture<Integer>()
+                    .completeOnTimeout(claimed.size() == 1 ? 302 : 200, 100, TimeUnit.MILLISECONDS)
+                    .join();
+            pointingTo("/new", status).handle(exchange);
+        };
+    }
+
     private static HttpHandler pointingTo(String location, int status) {
         return exchange -> {
             exchange.getRequestBody().readAllBytes();
@@ -112,5 +142,19 @@ class RedirectTest {
     private static HttpClient guard() {
         GuardedHttpClient.turnOffHiddenRetries();
         return GuardedHttpClient.wrap(HttpClient.newBuilder().followRedirects(Redirect.NORMAL));
+    }
+
+    /** Needs a process of its own, since the JDK follows no redirects where hidden retries are off. */
+    static final class ReadyBuiltCaller {
+        private ReadyBuiltCaller() {}
+
+        public static void main(String[] args) throws Exception {
+            HttpClient built =
+                    HttpClient.newBuilder().followRedirects(Redirect.NORMAL).build();
+            HttpRequest request = HttpRequest.newBuilder(URI.create(args[0]))
+                    .timeout(Duration.ofSeconds(30))
+                    .build();
+            GuardedHttpClient.wrap(built).send(request, BodyHandlers.discarding());
+        }
     }
 }

@@ -42,4 +42,4 @@ Of 180 simulated drills with new seeds, two broke a promise, and both do so on 1
 ## Cost
 
 A counter for each request, and up to 32 probes for each loop, four times a second, during a fall.
-One device in the sample that is out of reach spoils the excuse: if 2% are, about half of a loop's roll calls fail (calculated). So does one that uses HTTP/1.1, or does not read its idle connection. A proxy that speaks HTTP/2 to the gateways and adds no `X-Forwarded-For` can answer in its callers' place.
+One device in the sample that is out of reach spoils the excuse: if 2% are, about half of a loop's roll calls fail (calculated). So does one that uses HTTP/1.1, has just changed its token, or does not read its idle connection. A proxy can answer in its callers' place if it adds no `X-Forwarded-For`, and keeps an HTTP/2 connection to a gateway for each of them.

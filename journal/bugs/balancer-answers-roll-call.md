@@ -14,9 +14,10 @@
 **Cause.** `Probe` took TCP's acknowledgement for an answer. That comes from the nearest kernel, and needs no request to get through. So the cut passed for a dip.
 
 **Fix.** Only the reply to an HTTP/2 PING counts. HTTP/1.1 has nothing like it, so that half of the roll call is undone.
+That was not enough. With `http-reuse always`, HTTP/2 backends and no `X-Forwarded-For`, HAProxy replied itself, and pricing got 5.74x against 1.00x on 1120b0c4. So a request whose token differs from the one before it on its connection counts as a proxy's. The same cut then gave 1.04x.
 
-**Test.** `RollTest.anAcknowledgementByTcpIsNoAnswer` failed without the fix, under both protocols. It replaces a test that asserted the opposite.
+**Test.** `RollTest.anAcknowledgementByTcpIsNoAnswer` failed without the fix, under both protocols. It replaces a test that asserted the opposite. `norCanAConnectionThatMixesCallers` failed without the second part.
 
-**Cost.** [A dip](dip-starts-ceiling.md) of HTTP/1.1 callers, or of HTTP/2 clients that do not read while idle, holds back the next surge, as on 1120b0c4. A dip of HTTP/2 devices behind the same balancer was followed by twice the traffic, with no refusal.
+**Cost.** [A dip](dip-starts-ceiling.md) of HTTP/1.1 callers, or of HTTP/2 clients that do not read while idle or share a connection among tokens, holds back the next surge, as on 1120b0c4. A dip of HTTP/2 devices behind the same balancer was followed by twice the traffic, with no refusal.
 
 **Not tried.** Trusting acknowledgements from many addresses. A balancer may keep its callers' addresses, and the last row would remain.

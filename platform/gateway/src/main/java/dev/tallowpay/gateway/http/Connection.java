@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean leaving;
     private boolean lingering;
     private boolean proxied;
+    private int tokenHash;
 
     private int inProgress;
     private long activeIn;
@@ -276,7 +278,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** A request's headers have come. */
     void enrol(Inbound request) {
         proxied = request.proxied();
-        all.roll().onRequest(this, request, readAt);
+        int earlier = tokenHash;
+        tokenHash = Objects.hashCode(request.header(Header.AUTHORIZATION));
+        // A proxy that does not say so still shows by mixing its callers.
+        all.roll().onRequest(this, request, proxied || (earlier != 0 && earlier != tokenHash), readAt);
     }
 
     /** For a protocol without pings. */

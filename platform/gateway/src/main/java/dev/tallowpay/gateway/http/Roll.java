@@ -24,7 +24,7 @@ final class Roll {
     private long calledFor;
     private List<Drawn> called = List.of();
 
-    void onRequest(Connection connection, Inbound request, long now) {
+    void onRequest(Connection connection, Inbound request, boolean proxied, long now) {
         // A health check's link says nothing of the callers'.
         if (request.header(Header.AUTHORIZATION) == null) {
             return;
@@ -32,9 +32,9 @@ final class Roll {
         Drawn last = sample.peekLast();
         if (last == null || now - last.spanFrom >= SPAN_NANOS) {
             inSpan = 1;
-            draw(new Drawn(now, connection, request.proxied()));
+            draw(new Drawn(now, connection, proxied));
         } else if (++inSpan > drawsAfter) {
-            draw(new Drawn(sample.removeLast().spanFrom, connection, request.proxied()));
+            draw(new Drawn(sample.removeLast().spanFrom, connection, proxied));
         }
     }
 

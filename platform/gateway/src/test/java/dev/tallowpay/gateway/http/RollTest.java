@@ -13,6 +13,7 @@ import dev.tallowpay.gateway.kit.Wire;
 import dev.tallowpay.overload.admission.RollCall;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -93,8 +94,23 @@ class RollTest {
         long fellAt = now();
         try (Wire wire = protocol.over(gateway.socket())) {
             wire.call(Call.checkout("k").set(header, "192.0.2.1"));
-            var replies = new FutureTask<>(wire::read);
-            Thread.ofVirtual().start(replies);
+            replyToPings(wire);
+
+            assertThat(call(fellAt).join()).isFalse();
+        }
+    }
+
+    @Test
+    void norCanAConnectionThatMixesCallers() throws IOException {
+        long fellAt = now();
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.call(Call.checkout("k").set("authorization", "Bearer one"));
+            // Either may be drawn if both fall into one span.
+            var nextSpan = new CompletableFuture<Void>();
+            gateway.loop().execute(() -> gateway.loop().after(Duration.ofMillis(150), () -> nextSpan.complete(null)));
+            nextSpan.join();
+            wire.call(Call.checkout("k"));
+            replyToPings(wire);
 
             assertThat(call(fellAt).join()).isFalse();
         }
@@ -122,6 +138,10 @@ class RollTest {
 
             assertThat(answer.join()).isFalse();
         }
+    }
+
+    private static void replyToPings(Wire wire) {
+        Thread.ofVirtual().start(new FutureTask<>(wire::read));
     }
 
     private static void hangUp(Wire wire) throws IOException {

@@ -3,7 +3,8 @@ package dev.tallowpay.rpc;
 /**
  * What a route's calls to one peer have cost lately. A failure counts as a very slow answer, so a
  * peer that fails fast attracts no traffic. The score fades while the peer is avoided, which is how
- * traffic comes back to one that has healed.
+ * traffic comes back to one that has healed. In light traffic it fades between any two calls, so a failure
+ * also costs the peer a number of turns.
  */
 final class PeerScore {
     private static final double FAILURE_NANOS = 250e6;
@@ -15,7 +16,11 @@ final class PeerScore {
 
     private static final double SMOOTHING = 0.125;
 
+    private static final int MOST_TURNS_MISSED = 8;
+
     private final double fadeNanos;
+    private int failuresInARow;
+    private int turnsToMiss;
     private double costNanos;
     private long updatedAt;
 
@@ -29,16 +34,35 @@ final class PeerScore {
         double sample = reply instanceof Reply.Answer ? Math.min((double) excessNanos, FAILURE_NANOS) : FAILURE_NANOS;
         double cost = cost(now);
         costNanos = cost + SMOOTHING * (sample - cost);
+        failuresInARow = reply instanceof Reply.Answer ? 0 : Math.min(failuresInARow + 1, MOST_TURNS_MISSED);
+        turnsToMiss = failuresInARow;
         updatedAt = now;
     }
 
+    /** The turns stay: in light traffic, one failure and a neighbour's answer look like a {@link SharedOutage}. */
     void forgive() {
         costNanos = 0;
     }
 
     /** Whether the peer is so good that no other needs a look. */
     boolean cheap() {
-        return costNanos <= TOLERANCE_NANOS;
+        return costNanos <= TOLERANCE_NANOS && turnsToMiss == 0;
+    }
+
+    /**
+     * Whether this peer's turn goes to one that costs {@code otherNanos}.
+     *
+     * @param chance a random number from 0 up to 1
+     */
+    boolean passesTurn(double otherNanos, double chance, long now) {
+        double cost = cost(now);
+        if (turnsToMiss > 0) {
+            turnsToMiss--;
+            if (otherNanos <= cost + TOLERANCE_NANOS) {
+                return true;
+            }
+        }
+        return chance < spill(cost, otherNanos);
     }
 
     /** The share of a peer's calls that should go to another instead, given what each costs. */

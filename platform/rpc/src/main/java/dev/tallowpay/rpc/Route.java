@@ -145,7 +145,7 @@ final class Route implements Service {
                     Arrays.asList(usable).subList(0, count), Comparator.comparingDouble(c -> c.cost(now)));
         }
         Candidate other = usable[(first + 1 + random.nextInt(count - 1)) % count];
-        return random.nextDouble() < PeerScore.spill(one.score.cost(now), other.cost(now)) ? other : one;
+        return one.score.passesTurn(other.cost(now), random.nextDouble(), now) ? other : one;
     }
 
     /**

@@ -41,6 +41,27 @@ class PeerScoreTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void lightTrafficLeavesAPeerThatFailsAndReturnsWhenItHeals() {
+        assertThat(turnsTakenOf(60, new Reply.Refused(Cause.UNAVAILABLE))).isLessThanOrEqualTo(11);
+        assertThat(turnsTakenOf(60, ANSWER)).isGreaterThanOrEqualTo(52);
+    }
+
+    /** One call a second. Each answer of the neighbour may be taken for the end of a shared outage. */
+    private int turnsTakenOf(int calls, Reply reply) {
+        int taken = 0;
+        for (int i = 0; i < calls; i++) {
+            now += 1_000 * MILLI;
+            if (peer.cheap() || !peer.passesTurn(untried.cost(now), 0.5, now)) {
+                peer.record(reply, 0, now);
+                taken++;
+            } else {
+                peer.forgive();
+            }
+        }
+        return taken;
+    }
+
     private void answerFor(int millis, int latencyMillis) {
         for (int i = 0; i < millis; i += 5) {
             now += 5 * MILLI;

@@ -7,9 +7,11 @@ import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Page;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.domain.Watched;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.EventsQuery;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.Query;
@@ -31,13 +33,19 @@ final class History {
         Page page = Trusted.parse(Page.parser(), exchange.view().operation());
         Query.Builder query = Query.newBuilder()
                 .setEvents(EventsQuery.newBuilder().setCursor(page.getAfter()).setLimit(page.getLimit()));
-        completeness.beforeRead(throughMs -> exchange.read(query, findings -> {
-            Span events = FieldReader.spanOf(findings, Findings.EVENTS_FIELD_NUMBER);
+        completeness.beforeRead(throughMs -> exchange.query(exchange.view().caller(), query, answer -> {
+            var findings = new FieldReader(answer);
+            if (!findings.seek(Answer.FINDINGS_FIELD_NUMBER)) {
+                exchange.passOnRejection(answer);
+                return;
+            }
+            boolean current = FieldReader.integerOf(answer, Answer.FROM_OLD_DATA_FIELD_NUMBER) == 0;
+            Span events = FieldReader.spanOf(findings.span(), Findings.EVENTS_FIELD_NUMBER);
             boolean last = FieldReader.integerOf(events, Events.MORE_FIELD_NUMBER) == 0;
             exchange.answer(exchange.writer()
                     .begin(Response.EVENTS_FIELD_NUMBER)
                     .fields(events)
-                    .integer(Events.COMPLETE_THROUGH_MS_FIELD_NUMBER, last ? throughMs : 0)
+                    .integer(Events.COMPLETE_THROUGH_MS_FIELD_NUMBER, last && current ? throughMs : 0)
                     .end());
         }));
     }
@@ -45,13 +53,19 @@ final class History {
     /** For a gateway's {@link EventWaits}. */
     void watch(Exchange exchange) {
         Query.Builder query = Query.newBuilder().setSequences(exchange.request().getWatch());
-        completeness.beforeRead(throughMs -> store.query(
+        completeness.beforeRead(throughMs -> store.ask(
                 exchange.call().shard(),
                 query,
-                findings -> exchange.answer(Response.newBuilder()
-                        .setWatched(Watched.newBuilder()
-                                .setSequences(findings.getSequences())
-                                .setCompleteThroughMs(throughMs))),
+                answer -> {
+                    if (!answer.hasFindings()) {
+                        exchange.refuse(Cause.UNAVAILABLE);
+                        return;
+                    }
+                    exchange.answer(Response.newBuilder()
+                            .setWatched(Watched.newBuilder()
+                                    .setSequences(answer.getFindings().getSequences())
+                                    .setCompleteThroughMs(answer.getFromOldData() ? 0 : throughMs)));
+                },
                 exchange::refuse));
     }
 }

@@ -76,12 +76,16 @@ final class LostOrders {
         Runnable unsure = () -> isLost.accept(false);
         find(Names.shopper(sale.order().getShopper()), sale.order(), unsure, paid -> {
             Entry payment = paid.getFindings().getOrder().getSale().getEntry();
-            if (paid.hasFindings() ? payment.getTimeMs() < completeThroughMs : Orders.isUnknown(paid)) {
-                find(merchant, sale.order(), unsure, credited -> isLost.accept(Orders.isUnknown(credited)));
+            if (paid.hasFindings() ? payment.getTimeMs() < completeThroughMs : lacksForGood(paid)) {
+                find(merchant, sale.order(), unsure, credited -> isLost.accept(lacksForGood(credited)));
             } else {
                 unsure.run();
             }
         });
+    }
+
+    private static boolean lacksForGood(Answer answer) {
+        return Orders.isUnknown(answer) && !answer.getFromOldData();
     }
 
     private void find(Party owner, OrderId order, Runnable failed, Consumer<Answer> answered) {

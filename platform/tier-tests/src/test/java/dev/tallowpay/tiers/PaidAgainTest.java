@@ -85,6 +85,34 @@ class PaidAgainTest extends Shop {
     }
 
     @Test
+    void oldDataDoesNotSayThatItsEventsAreComplete() throws IOException {
+        Shard.Rollback rollback = world.shards.getLast().copyTo(folder.resolve("copy"));
+        pay(100);
+        rollback.run();
+        world.time.pass(Duration.ofSeconds(5));
+
+        Response page = world.ask(Calls.events(merchant, 0, 10));
+
+        assertThat(page.getEvents().getEventsCount()).isOne();
+        assertThat(page.getEvents().getCompleteThroughMs()).isZero();
+    }
+
+    @Test
+    void anOrderThatOldDataLacksIsUnknownOnlyOnceTheLossIsAccepted() throws IOException {
+        Shard shoppers = world.shards.getFirst();
+        Shard.Rollback rollback = shoppers.copyTo(folder.resolve("copy"));
+        pay(100);
+        order = place(buyTea("unsettled", 1, 100));
+        rollback.run();
+        world.time.pass(Duration.ofSeconds(5));
+        assertThat(refund(100).getRejection().getReason()).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
+
+        lose(shoppers, () -> {});
+
+        assertThat(refund(100).getRejection().getReason()).isEqualTo(Rejection.Reason.UNKNOWN_ORDER);
+    }
+
+    @Test
     void aTopUpWhoseCreditIsLostGetsAFinalAnswerOnceThatIsAccepted() throws IOException {
         Shard shoppers = world.shards.getFirst();
         Shard.Rollback rollback = shoppers.copyTo(folder.resolve("copy"));

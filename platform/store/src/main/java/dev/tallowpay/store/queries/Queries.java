@@ -66,6 +66,7 @@ public final class Queries {
         try {
             Request request = RequestChecks.parse(bytes);
             Query query = request.getQuery();
+            answer.setFromOldData(request.hasQuery() && parts.links.lostHistory());
             if (request.hasIfSettled()) {
                 answer.mergeFrom(ifSettled(request.getIfSettled()));
             } else if (query.hasOwner()) {

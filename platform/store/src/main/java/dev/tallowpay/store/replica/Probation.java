@@ -255,12 +255,23 @@ final class Probation implements Service {
                 if (withholdsPrices(call)) {
                     done.accept(LOST);
                 } else if (lacksWatermark()) {
-                    replica.call(call, done);
+                    replica.call(call, reply -> done.accept(fromOldData(reply)));
                 } else {
                     done.accept(NOT_YET);
                 }
             }
         }
+    }
+
+    /** A credit that is missing here may have arrived in what is lost. */
+    private static Reply fromOldData(Reply reply) {
+        if (!(reply instanceof Reply.Answer body)) {
+            return reply;
+        }
+        Answer answer = body.as(Answer.parser());
+        return answer.getFindings().hasCreditFound() && !answer.getFindings().getCreditFound()
+                ? LOST
+                : Reply.Answer.of(answer.toBuilder().setFromOldData(true).build());
     }
 
     /** Old data cannot say that it never got a slot, so a group that holds one of these must go on asking. */

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Landmark;
 import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.api.v4.CreditQuery;
+import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +82,22 @@ class WatermarkTest {
                         .isLessThanOrEqualTo(report.getLogEnd().getIndex());
             });
         }
+    }
+
+    @Test
+    void oldDataSaysThatItIsOldAndDeniesNoCredit() throws IOException {
+        Request events = Build.events("shopper:ann", 0, 10);
+        Request credit = Build.query(Build.about("shopper:ann")
+                .setFindCredit(CreditQuery.newBuilder()
+                        .setPayer(Build.party("operator:o"))
+                        .setSerial(Build.order("shopper:ann", "k").getSerial())));
+        write("lost");
+        assertThat(shard.ask(events).getFromOldData()).isFalse();
+
+        restartAll(replica -> putBack(replica, "old"));
+
+        assertThat(Outcome.of(shard.ask(credit))).isEqualTo(Outcome.HISTORY_LOST);
+        assertThat(shard.ask(events).getFromOldData()).isTrue();
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,28 @@ class BlueprintTest {
 
         assertThat(fresh.authorityFile()).hasSameBinaryContentAs(prod.authorityFile());
         assertThat(managed.authorityFile()).hasContent(operators);
+    }
+
+    /** Expected to fail: see journal/bugs/restore-splits-the-authority.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aHostThatWasNotGivenTheAuthoritysKeyStillEndsWithAnotherAuthority() throws IOException {
+        Cluster prod = init("prod", "tls: true");
+        Cluster withKey = Cluster.init(dir.resolve("a"), prod.topology());
+        Cluster without = Cluster.init(dir.resolve("b"), prod.topology());
+        for (Path file : withKey.folder().list(withKey.dir().resolve("tls"), "*")) {
+            without.folder().write(without.dir().resolve("tls").resolve(file.getFileName()), Files.readAllBytes(file));
+        }
+        Files.delete(without.folder().authority().key());
+
+        for (Cluster host : List.of(withKey, without)) {
+            Seeding.begin(host.dir(), Blueprint.of(prod), "1", CUT, Optional.empty())
+                    .close();
+        }
+
+        assertThat(Files.readString(without.authorityFile()))
+                .as("this known issue seems cured: expect one authority")
+                .isNotEqualTo(Files.readString(withKey.authorityFile()));
     }
 
     @Test

@@ -23,7 +23,7 @@ Two things had to be safe among nodes of both builds:
 | Look the key up before reserving | A third call for all, and only replays are cured. |
 | **Waiters share reads** | |
 
-A waiter makes a third call only if a read has shown free units for it. While any wait, the ledger carries settlement to the merchant's shard out of turn, at most nine times in 250 ms.
+A waiter makes a further call only if a read has shown free units for it. While any wait, the ledger carries settlement to the merchant's shard out of turn, at pauses that grow from 5 to 80 ms.
 In `StockTest`, 200 buyers of 3 units get 197 declines in their first attempts, with no more than 200 reservations asked for.
 
 ## On real processes

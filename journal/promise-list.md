@@ -42,7 +42,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 ## Stock and holds
 
 - K1 A product created with a stock never sells more. A checkout gets all its units or none, and a 409 names the SKU. [api]
-- K2 Units of failed checkouts and of voided or expired orders return, on top of any later `PUT`. Those of refunds and partial captures do not. [api]
+- K2 Units of failed checkouts and of voided or expired orders return, unless a later `PUT` has set the stock. Those of refunds and partial captures do not. [api]
 - K3 A retry gets its reservation again. An unpaid one is fenced and freed after 3 s, if the shopper's shard is up. [money]
 - K4 A change of stock applies once and never passes below zero. A new limit, hold or removal spreads like a price. [api]
 - K5 While a merchant's shard is down, new checkouts of its limited products get 503. [money]

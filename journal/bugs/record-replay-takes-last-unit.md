@@ -9,6 +9,6 @@ If the paid key is in an archive that cannot be read, the replay keeps its unit 
 
 **Fix.** In [format 5](../format-5.md) the store declines only if the free and the reserved units together are too few. Otherwise it leaves the key open, and the checkout waits in the ledger's `Shortages` until the units are sold or back.
 
-**Cost.** Up to 250 ms for those who come while the last units are reserved, and 503 for as long as a dead group or archive keeps them so. A replay still reserves: looking its key up first would be a third call for every limited checkout.
+**Cost.** A wait for those who come while the last units are reserved, and 503 for as long as a dead group or archive keeps them so. A replay still reserves: looking its key up first would be a third call for every limited checkout.
 
 **Test.** `StockTest.aBuyerWhoComesDuringAReplayGetsItsUnit` and `aBuyerWhoComesDuringAStalledReplayKeepsItsKeyOpen` failed before.

@@ -56,7 +56,9 @@ final class Checks {
 
     Checks change(StockChange change) {
         if (change.hasPrice()) {
-            return sku(change.getSku()).amount("price", change.getPrice());
+            return sku(change.getSku())
+                    .amount("price", change.getPrice())
+                    .range("hold_s", change.getHoldS(), 0, Limits.MAX_HOLD_SECONDS);
         }
         return sku(change.getSku()).range("change", change.getChange(), -Limits.MAX_STOCK, Limits.MAX_STOCK);
     }

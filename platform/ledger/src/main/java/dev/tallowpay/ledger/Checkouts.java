@@ -140,8 +140,7 @@ final class Checkouts {
 
     private void reserve(Exchange exchange, Paid paid, Span order) {
         askForUnits(exchange, paid, order, answer -> {
-            if (answer.getRejection().getReason() == Rejection.Reason.STOCK_UNAVAILABLE
-                    && canWait(exchange, Shortages.LONGEST_WAIT)) {
+            if (answer.getRejection().getReason() == Rejection.Reason.STOCK_UNAVAILABLE) {
                 awaitUnits(exchange, paid, order, answer.getRejection().getSku());
             } else {
                 pay(exchange, paid, order, answer);
@@ -154,9 +153,10 @@ final class Checkouts {
                 .filter(line -> line.getSku().equals(sku))
                 .mapToLong(OrderLine::getQuantity)
                 .sum();
-        shortages.await(Party.MERCHANT.id(paid.merchant).text(), sku, units, end -> {
+        Duration half = Duration.ofNanos(remainingNanos(exchange) / 2);
+        shortages.await(Party.MERCHANT.id(paid.merchant).text(), sku, units, half, end -> {
             switch (end) {
-                case RETURNED -> askForUnits(exchange, paid, order, answer -> pay(exchange, paid, order, answer));
+                case RETURNED -> reserve(exchange, paid, order);
                 case SOLD ->
                     exchange.write(
                             paid,
@@ -169,8 +169,8 @@ final class Checkouts {
         });
     }
 
-    private boolean canWait(Exchange exchange, Duration wait) {
-        return exchange.call().context().deadline().remainingNanos(loop.nanos()) >= 2 * wait.toNanos();
+    private long remainingNanos(Exchange exchange) {
+        return Math.max(0, exchange.call().context().deadline().remainingNanos(loop.nanos()));
     }
 
     /** A reservation whose answer is lost is found again by the key's next attempt, or else by the {@link ReservationSweep}. */
@@ -236,7 +236,7 @@ final class Checkouts {
         if (showsAbsence(reply) || isRejection(response, dev.tallowpay.domain.Rejection.Reason.HISTORY_LOST)) {
             away.set(shoppersShard(exchange));
         }
-        if (!releases(response) || !canWait(exchange, LONGEST_WAIT_FOR_RELEASE)) {
+        if (!releases(response) || remainingNanos(exchange) < 2 * LONGEST_WAIT_FOR_RELEASE.toNanos()) {
             exchange.done().accept(reply);
             return;
         }

@@ -9,7 +9,6 @@ import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Supply;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +23,13 @@ final class Shortages {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(5);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(40);
 
-    /** Longer than a credit waits for its relay. */
-    static final Duration LONGEST_WAIT = Duration.ofMillis(250);
+    /** A supply that stands still for so long has a fault behind it. Nobody waits then, since each waiter keeps a place in every limit. */
+    private static final Duration STANDSTILL = Duration.ofMillis(750);
 
-    /** After a wait in vain, nobody waits for so long. Each waiter keeps a place in every limit before it. */
-    private static final Duration REST = Duration.ofSeconds(5);
+    private static final Duration PAUSE_IN_STANDSTILL = Duration.ofMillis(200);
+
+    /** So long after the last checkout that met it. */
+    private static final Duration STANDSTILL_IS_WATCHED = Duration.ofSeconds(5);
 
     enum End {
         RETURNED,
@@ -44,8 +45,7 @@ final class Shortages {
     private final Routing routing;
     private final Settlement settlement;
     private final Loop loop;
-    private final Map<Shelf, Set<Waiter>> waiting = new HashMap<>();
-    private final Set<Shelf> resting = new HashSet<>();
+    private final Map<Shelf, Watch> watches = new HashMap<>();
 
     Shortages(Background store, Routing routing, Settlement settlement) {
         this.store = store;
@@ -54,71 +54,96 @@ final class Shortages {
         loop = store.node().loop();
     }
 
-    void await(String merchant, String sku, long units, Consumer<End> ended) {
+    void await(String merchant, String sku, long units, Duration longest, Consumer<End> ended) {
         Shelf shelf = new Shelf(merchant, sku);
-        if (resting.contains(shelf)) {
-            ended.accept(End.STILL_RESERVED);
-            return;
-        }
-        boolean first = !waiting.containsKey(shelf);
-        Set<Waiter> waiters = waiting.computeIfAbsent(shelf, _ -> new LinkedHashSet<>());
-        Waiter waiter = new Waiter(units, ended);
-        waiters.add(waiter);
-        loop.after(LONGEST_WAIT, () -> {
-            if (waiters.remove(waiter)) {
-                rest(shelf);
-                ended.accept(End.STILL_RESERVED);
-            }
-        });
+        boolean first = !watches.containsKey(shelf);
+        Watch watch = watches.computeIfAbsent(shelf, Watch::new);
+        watch.add(new Waiter(units, ended), longest);
         if (first) {
-            watch(shelf, waiters, FIRST_PAUSE);
+            watch.goOn(FIRST_PAUSE);
         }
     }
 
-    private void rest(Shelf shelf) {
-        if (resting.add(shelf)) {
-            loop.after(REST, () -> resting.remove(shelf));
+    private final class Watch {
+        private final Shelf shelf;
+        private final Set<Waiter> waiters = new LinkedHashSet<>();
+        private Supply supply = Supply.getDefaultInstance();
+        private long changedAt = loop.nanos();
+        private long askedAt;
+
+        Watch(Shelf shelf) {
+            this.shelf = shelf;
         }
-    }
 
-    private void watch(Shelf shelf, Set<Waiter> waiters, Duration pause) {
-        if (waiters.isEmpty()) {
-            waiting.remove(shelf);
-            return;
-        }
-        store.node().roster().groups().forEach(source -> settlement.hurry(source, shardOf(shelf), () -> {}));
-        Duration next = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
-        loop.after(pause, () -> read(shelf, waiters, () -> watch(shelf, waiters, next)));
-    }
-
-    /** A read says nothing to those who come after it was sent, since the stock may have been raised in between. */
-    private void read(Shelf shelf, Set<Waiter> waiters, Runnable then) {
-        List<Waiter> asking = List.copyOf(waiters);
-        Query.Builder query =
-                Query.newBuilder().setOwner(Names.merchant(shelf.merchant())).setSupply(shelf.sku());
-        store.query(
-                shardOf(shelf),
-                query,
-                findings -> {
-                    share(findings.getSupply(), asking, waiters);
-                    then.run();
-                },
-                _ -> then.run());
-    }
-
-    private static void share(Supply supply, List<Waiter> asking, Set<Waiter> waiters) {
-        long free = supply.getFree();
-        for (Waiter waiter : asking) {
-            if (waiter.units() > supply.getAtMost() && waiters.remove(waiter)) {
-                waiter.ended().accept(End.SOLD);
-            } else if (waiter.units() <= free && waiters.remove(waiter)) {
-                free -= waiter.units();
-                waiter.ended().accept(End.RETURNED);
+        void add(Waiter waiter, Duration longest) {
+            askedAt = loop.nanos();
+            if (standsStill()) {
+                waiter.ended().accept(End.STILL_RESERVED);
+            } else {
+                waiters.add(waiter);
+                loop.after(longest, () -> end(waiter, End.STILL_RESERVED));
             }
         }
-    }
 
-    private int shardOf(Shelf shelf) {
-        return routing.shardOf(Party.MERCHANT.subject(shelf.merchant()));
+        void goOn(Duration pause) {
+            if (standsStill()) {
+                List.copyOf(waiters).forEach(waiter -> end(waiter, End.STILL_RESERVED));
+            }
+            if (!waiters.isEmpty()) {
+                store.node().roster().groups().forEach(source -> settlement.hurry(source, shard(), () -> {}));
+                loop.after(pause, () -> read(pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause));
+            } else if (standsStill() && loop.nanos() - askedAt < STANDSTILL_IS_WATCHED.toNanos()) {
+                loop.after(PAUSE_IN_STANDSTILL, () -> read(pause));
+            } else {
+                watches.remove(shelf);
+            }
+        }
+
+        /** A read says nothing to those who come after it was sent, since the stock may have been raised in between. */
+        private void read(Duration nextPause) {
+            List<Waiter> asking = List.copyOf(waiters);
+            Query.Builder query = Query.newBuilder()
+                    .setOwner(Names.merchant(shelf.merchant()))
+                    .setSupply(shelf.sku());
+            store.query(
+                    shard(),
+                    query,
+                    findings -> {
+                        if (!findings.getSupply().equals(supply)) {
+                            supply = findings.getSupply();
+                            changedAt = loop.nanos();
+                        }
+                        share(asking);
+                        goOn(nextPause);
+                    },
+                    _ -> goOn(nextPause));
+        }
+
+        private void share(List<Waiter> asking) {
+            long free = supply.getFree();
+            for (Waiter waiter : asking) {
+                if (waiter.units() > supply.getAtMost()) {
+                    changedAt = loop.nanos();
+                    end(waiter, End.SOLD);
+                } else if (waiter.units() <= free && waiters.contains(waiter)) {
+                    free -= waiter.units();
+                    end(waiter, End.RETURNED);
+                }
+            }
+        }
+
+        private void end(Waiter waiter, End end) {
+            if (waiters.remove(waiter)) {
+                waiter.ended().accept(end);
+            }
+        }
+
+        private boolean standsStill() {
+            return loop.nanos() - changedAt >= STANDSTILL.toNanos();
+        }
+
+        private int shard() {
+            return routing.shardOf(Party.MERCHANT.subject(shelf.merchant()));
+        }
     }
 }

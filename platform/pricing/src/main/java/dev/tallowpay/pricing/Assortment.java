@@ -51,7 +51,7 @@ final class Assortment {
     static void changeStock(Exchange exchange) {
         StockChange change = exchange.request().getChangeStock();
         if (change.hasPrice()) {
-            changePrice(exchange, change.getSku(), change.getPrice());
+            changePrice(exchange, change);
             return;
         }
         Success changed = (response, applied) -> response.begin(Response.STOCK_CHANGED_FIELD_NUMBER)
@@ -65,13 +65,19 @@ final class Assortment {
                                 ChangeStock.newBuilder().setSku(change.getSku()).setChange(change.getChange())));
     }
 
-    private static void changePrice(Exchange exchange, String sku, long price) {
-        Span set = Span.of(
-                SetPrice.newBuilder().setSku(sku).setPrice(price).build().toByteArray());
+    private static void changePrice(Exchange exchange, StockChange wanted) {
+        ChangePrice.Builder change =
+                ChangePrice.newBuilder().setSku(wanted.getSku()).setPrice(wanted.getPrice());
+        if (wanted.hasHoldS()) {
+            change.setHoldS(Math.toIntExact(wanted.getHoldS()));
+        }
+        SetPrice set = SetPrice.newBuilder()
+                .setSku(wanted.getSku())
+                .setPrice(wanted.getPrice())
+                .build();
         exchange.write(
-                (response, _) -> response.presentSpan(Response.PRICE_SET_FIELD_NUMBER, set),
-                Write.newBuilder()
-                        .setChangePrice(ChangePrice.newBuilder().setSku(sku).setPrice(price)));
+                (response, _) -> response.presentSpan(Response.PRICE_SET_FIELD_NUMBER, Span.of(set.toByteArray())),
+                Write.newBuilder().setChangePrice(change));
     }
 
     static void read(Exchange exchange) {

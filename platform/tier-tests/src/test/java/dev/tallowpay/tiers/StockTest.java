@@ -160,19 +160,47 @@ class StockTest extends Shop {
     @Test
     void buyersDoNotGoOnWaitingForUnitsThatStayReserved() {
         beginAReplayThatStalls();
-        long began = world.time.elapsedMillis();
+        int waits = 0;
 
         for (int i = 0; i < 20; i++) {
+            long began = world.time.elapsedMillis();
             assertThat(rejection(buyAsNeighbour("k" + i, 2))).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
+            waits += world.time.elapsedMillis() - began > 50 ? 1 : 0;
         }
 
-        assertThat(world.time.elapsedMillis() - began).isLessThan(1_000);
+        assertThat(waits).isLessThanOrEqualTo(world.ledgers.size());
     }
 
     @Test
     void thoseOfACrowdWhoFindAllUnitsReservedAreDeclinedInTheirFirstAttemptWithNoFurtherReservation() {
         assertThat(crowd("k")).filteredOn(Response::hasDecline).hasSize(197);
         assertThat(world.served(Command.KindCase.RESERVE)).isLessThanOrEqualTo(200);
+    }
+
+    @Test
+    void aBuyerOutwaitsAReservationThatIsOnlySlow() {
+        beginAReplayThatStalls();
+        world.time.after(Duration.ofMillis(500), world.shardOf(shopper)::thaw);
+
+        place(buyAsNeighbour("k", 2));
+    }
+
+    @Test
+    void heldUnitsReturnAcrossAChangeOfTheHold() {
+        changeHold(5);
+        place(buy("k", 2));
+        changeHold(0);
+        world.time.pass(Duration.ofSeconds(10));
+
+        assertThat(stock()).isEqualTo(3);
+        assertThat(world.ask(Calls.product(merchant, "pot")).getProduct().getHoldS())
+                .isZero();
+    }
+
+    private void changeHold(int seconds) {
+        Request.Builder change = Calls.changePrice(merchant, "hold" + seconds, "pot", 100);
+        change.getChangeStockBuilder().setHoldS(seconds);
+        world.ask(change);
     }
 
     private void beginAReplayThatStalls() {

@@ -153,7 +153,7 @@ public final class AcceptedLoss {
     public long book() throws IOException {
         settledBooks();
         stocktaking.run();
-        new LostHolds(cluster, giveUp, report).restore();
+        boolean whole = new LostHolds(cluster, giveUp, report).restore();
         long bookings = ask(
                         "query",
                         Query.newBuilder()
@@ -176,8 +176,10 @@ public final class AcceptedLoss {
         if (difference != 0 && !ask("write", entry).getDecision().hasApplied()) {
             throw new IOException("the store did not take the entry");
         }
-        Files.deleteIfExists(unbooked);
-        Folders.sync(cluster.dir());
+        if (whole) {
+            Files.deleteIfExists(unbooked);
+            Folders.sync(cluster.dir());
+        }
         return difference;
     }
 

@@ -102,6 +102,10 @@ public final class Groups {
         return leading(group).facts().has(fact);
     }
 
+    int format(int group) throws IOException {
+        return leading(group).facts().path("format").asInt();
+    }
+
     boolean anySays(String fact) {
         return replicas.stream()
                 .anyMatch(replica -> replica.is("leader") && replica.facts().has(fact));

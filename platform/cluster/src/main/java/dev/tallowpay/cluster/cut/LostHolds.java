@@ -21,17 +21,27 @@ import java.util.function.Consumer;
  * @param giveUp do without them if history cannot be read
  */
 record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
-    void restore() throws IOException {
+    /** Returns false if they must wait for the end of an upgrade. */
+    boolean restore() throws IOException {
         List<RestoreHold> lost = find();
         if (lost.isEmpty()) {
-            return;
+            return true;
         }
         Groups groups = new Groups(cluster);
+        for (int group : groups.numbers()) {
+            if (groups.format(group) < 5) {
+                report.accept(
+                        "Held orders that were lost: %s. To bring them back, run this again once every node is upgraded."
+                                .formatted(lost.size()));
+                return false;
+            }
+        }
         Placement placement = Placement.of(cluster.slotTable());
         for (RestoreHold hold : lost) {
             groups.ask(placement.shardOf(Names.subject(Names.merchant(hold.getMerchant()))), "restore-hold", hold);
         }
         report.accept("Held orders that were lost, and are back with their merchants: %s.".formatted(lost.size()));
+        return true;
     }
 
     private List<RestoreHold> find() throws IOException {

@@ -8,7 +8,9 @@ import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Payout;
 import dev.tallowpay.domain.Refund;
+import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.domain.StockChange;
 import dev.tallowpay.domain.TopUp;
 import dev.tallowpay.gateway.api.JsonReader.Members;
 import dev.tallowpay.gateway.json.MalformedJson;
@@ -20,7 +22,6 @@ import java.util.function.LongConsumer;
 final class Bodies {
     static final Names QUANTITY = new Names("quantity");
     static final Names CHANGE = new Names("change");
-    static final Names PRICE = new Names("price");
     static final Names AMOUNT = new Names("amount");
 
     private static final String BODY = "the body";
@@ -30,6 +31,7 @@ final class Bodies {
     private static final Names ITEM = new Names("sku", "quantity");
     private static final Names CART_LINE = new Names("merchant", "sku", "quantity");
     private static final Names PRODUCT = new Names("price", "stock", "hold_s");
+    private static final Names PRICE = new Names("price", "hold_s");
     private static final Names REFUND = new Names("order_id", "amount", "reference");
     private static final Names TOP_UP = new Names("shopper", "amount", "reference");
     private static final Names PAYOUT = new Names("operator", "amount", "reference");
@@ -100,6 +102,18 @@ final class Bodies {
             }
         }
         return product;
+    }
+
+    static StockChange.Builder price(JsonReader json) throws MalformedJson, BadRequest {
+        StockChange.Builder change = StockChange.newBuilder().setChange(Requests.NO_CHANGE);
+        for (Members member = json.object(BODY, PRICE, 1); member.next(); ) {
+            long value = json.integer(member.name());
+            switch (member.name()) {
+                case "price" -> change.setPrice(value);
+                default -> change.setHoldS(value);
+            }
+        }
+        return change;
     }
 
     static Refund.Builder refund(JsonReader json) throws MalformedJson, BadRequest {

@@ -56,10 +56,7 @@ final class Operations {
                         .setSku(target.segment(0))
                         .setChange(Bodies.number(body, Bodies.CHANGE)));
             case CHANGE_PRICE ->
-                request.setChangeStock(StockChange.newBuilder()
-                        .setSku(target.segment(0))
-                        .setChange(Requests.NO_CHANGE)
-                        .setPrice(Bodies.number(body, Bodies.PRICE)));
+                request.setChangeStock(JsonReader.parse(body, Bodies::price).setSku(target.segment(0)));
             case REFUND -> request.setRefund(JsonReader.parse(body, Bodies::refund));
             case CAPTURE ->
                 request.setCapture(Capture.newBuilder()

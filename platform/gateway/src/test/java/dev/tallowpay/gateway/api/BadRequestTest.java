@@ -78,6 +78,7 @@ class BadRequestTest {
                 field(merchant("PUT", "/v1/products/a", "{\"price\":1,\"hold_s\":0}"), "hold_s must be from 1"),
                 field(merchant("PUT", "/v1/products/a", "{\"stock\":1}"), "price is missing"),
                 field(merchant("POST", "/v1/products/a/price", "{\"price\":0}"), "price must be"),
+                field(merchant("POST", "/v1/products/a/price", "{\"price\":1,\"hold_s\":-1}"), "hold_s must be"),
                 field(merchant("POST", "/v1/products/a/stock", "{\"change\":-1000000000001}"), "change must be"),
                 field(merchant("POST", "/v1/orders/o/capture", "{}"), "amount is missing"),
                 field(merchant("POST", "/v1/orders/o/void", "{\"amount\":1}"), "takes no amount"),

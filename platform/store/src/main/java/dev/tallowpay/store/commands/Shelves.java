@@ -75,6 +75,9 @@ public record Shelves(Rows rows, PublishedChanges published, Step step) {
             return Answers.unknownProduct(change.getSku());
         }
         record.getProductBuilder().setPrice(change.getPrice());
+        if (change.hasHoldS()) {
+            record.getProductBuilder().setHoldS(change.getHoldS());
+        }
         return offer(merchant, record.build());
     }
 

@@ -88,7 +88,7 @@ public final class KnownCommands {
 
     private static final String FORMAT_5 = """
             Write 20
-            ChangePrice 1 2
+            ChangePrice 1 2 3
             Command 16
             RestoreHold 1 2
             """;

@@ -44,7 +44,12 @@ record Stock(ModelGroup group) {
         ProductRecord changed = merchant.products.computeIfPresent(
                 change.getSku(),
                 (_, record) -> record.toBuilder()
-                        .setProduct(record.getProduct().toBuilder().setPrice(change.getPrice()))
+                        .setProduct(record.getProduct().toBuilder()
+                                .setPrice(change.getPrice())
+                                .setHoldS(
+                                        change.hasHoldS()
+                                                ? change.getHoldS()
+                                                : record.getProduct().getHoldS()))
                         .build());
         return changed == null ? unknown(change.getSku()) : Answers.APPLIED;
     }

@@ -1,0 +1,14 @@
+# One slow wait for reserved units timed out a crowd
+
+**Found by** a model-run outside test of [that wait](record-replay-takes-last-unit.md), which caused it.
+
+**How it showed.** With syncs 50 or 100 ms slower, 4% or 13% of the attempts at a scarce product timed out. Before the wait, none did.
+
+**Cause.** A wait ended after 250 ms, and then nobody waited for 5 s, though reservations kept ending. The gateway holds such late refusals until their deadlines.
+
+**Fix.** A checkout waits for half of its remaining time. Waiting stops only while the supply has stood still for 750 ms. One that loses a returned unit to another buyer waits again.
+Without that last rule 495 and 158 attempts got 504; with it, 0 and 43 (0.2%), and 0 and 81 checkouts were lost. Each is one run on busy cores. The run with no 504 failed its drill, and its refusals' p99 was 163 ms; that was not traced.
+
+**Cost.** While a frozen group keeps the last units reserved, their other buyers get no definite answer. In a freeze of 8 s under the first rule, 4,152 checkouts were lost, against 909 when they were declined.
+
+**Test.** `StockTest.aBuyerOutwaitsAReservationThatIsOnlySlow`.

@@ -4,14 +4,11 @@
 
 **Cause.** A close could wait a second for the spare, whatever its deadline. Once a stall began it could be neither served nor refused in time.
 
-**Fix.** A close that could not outlast a stall is sent or refused within 40 ms, like any other retry. One that finds the line empty may wait longer, or none could where credit is slow.
+**The fix was undone.** It sent or refused a close within 40 ms, like any other retry, unless the line was empty. `ClosingTest` held, at 1,200 checkouts a second.
+A model-run outside check then ran its 4 s stall at 300 a second, where a gateway earns less than one close in 40 ms. The last doubt ended after 11.8 to 26.4 s, and over 15 s in 18 of 24 simulated runs. On 1120b0c4 it took at most 2.8 s.
+That is worse than a late refusal. `ClosingTest.doubtEndsInTimeInLightTrafficToo` fails with that bound.
 
-**Test.** `SpareTest.aStallFindsNoCloseThatItWouldRefuseLate`, which was the expected failure.
-
-**Cost.** More of a burst of closes are refused with a slot. With a bound of 80 ms, the last doubt in `ClosingTest` ended up to 1.4 s later. Its limits hold with 40 ms.
-On real processes and busy cores, `edge-pause-makes-refused-closes-urgent` ended its last doubt after 2.7 and 7.7 s, against 1.9 s in one run of 1120b0c4.
-
-**Still open** for two other lines. `SpareTest.aRequestThatAStallFindsUnderTheCeilingIsStillRefusedLate` is expected to fail.
+**Still open** for closes, and for two other lines. `SpareTest.aCloseThatAStallFindsInItsLineIsStillRefusedLate` and `aRequestThatAStallFindsUnderTheCeilingIsStillRefusedLate` are expected to fail.
 
 | Line | Why it has no such bound |
 |---|---|

@@ -4,7 +4,7 @@
 
 ## Late refusals in the first case of `NodeFaultsTest`
 
-**Cause.** Booked retries waited in a line until the ledger crashed. [An overdraft](../overdraft-for-booked-retries.md) has since replaced that line, and [closes now have its bound of 40 ms](closes-in-line-refused-late.md).
+**Cause.** Booked retries waited in a line until the ledger crashed. [An overdraft](../overdraft-for-booked-retries.md) has since replaced that line, though [closes still wait in theirs](closes-in-line-refused-late.md).
 
 **Not reproduced.** The test passed once, and its scenario six times of six, three at a time on seven busy cores. In those six, refusals took 2.7 to 4.6 ms at p99.
 It could still fail if a pause of the machine starts a ceiling just before the ledger stops, since the line for that is longer.

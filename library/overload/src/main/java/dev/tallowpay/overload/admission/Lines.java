@@ -23,10 +23,10 @@ final class Lines {
     /** Slots may delay first attempts until those fill so much. */
     private static final double SLOT_ROOM = 1.2;
 
-    /** The longest that a close or another retry waits for the spare, if it could not outlast a stall. Any tier can then still refuse it quickly. */
+    /** The longest that a retry waits for the spare, if it could not outlast a stall. Any tier can then still refuse it quickly. */
     static final long BRIEF_NANOS = Duration.ofMillis(40).toNanos();
 
-    /** Those that could, and those that may come in a bunch, join a line of up to this length. */
+    /** Closes, and retries that could, join a line of up to this length. */
     private static final long LONG_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final SpareAccount spare;
@@ -34,9 +34,6 @@ final class Lines {
     private final ArrayDeque<Attempt> brief = new ArrayDeque<>();
     private final ArrayDeque<Attempt> patient = new ArrayDeque<>();
     private final ArrayDeque<Attempt> held = new ArrayDeque<>();
-
-    /** The closes that may wait only briefly. Some may have left their line. */
-    private final ArrayDeque<Attempt> briefCloses = new ArrayDeque<>();
 
     Lines(SpareAccount spare) {
         this.spare = spare;
@@ -61,7 +58,7 @@ final class Lines {
         boolean close = owed.arrival.endsDoubt();
         AttemptKind kind = owed.waitsAs();
         boolean urgent = kind.told();
-        boolean waitsLong = kind == AttemptKind.ROUNDED || WaitQueue.isPatient(owed.arrival);
+        boolean waitsLong = close || kind == AttemptKind.ROUNDED || WaitQueue.isPatient(owed.arrival);
         ArrayDeque<Attempt> line = close ? closes : waitsLong ? patient : brief;
         long remaining = owed.deadline().remainingNanos(now);
         long longest = waitsLong ? Math.min(LONG_NANOS, remaining / 2) : BRIEF_NANOS;
@@ -72,13 +69,7 @@ final class Lines {
                 ? spare.payable(remaining / 3, urgent) >= 1
                 : spare.payable((long) (kind.part() * longest), urgent) > ahead;
         boolean yields = !close && (urgent ? crowdsOut(owed) : !held.isEmpty());
-        if (!inTime || yields) {
-            return false;
-        }
-        if (close && !waitsLong && ahead > 0) {
-            briefCloses.add(owed);
-        }
-        return line.add(owed);
+        return inTime && !yields && line.add(owed);
     }
 
     /** Lets a first attempt wait for the ceiling, if there is room. */
@@ -120,12 +111,6 @@ final class Lines {
         boolean sentAll = send(closes, true, now) && send(brief, true, now) && send(patient, true, now);
         while (!brief.isEmpty() && now - brief.getFirst().takenAt >= BRIEF_NANOS) {
             brief.removeFirst().refuse(Reason.RETRY_BUDGET);
-        }
-        while (!briefCloses.isEmpty() && now - briefCloses.getFirst().takenAt >= BRIEF_NANOS) {
-            Attempt close = briefCloses.removeFirst();
-            if (close.origin == Origin.ARRIVAL && closes.remove(close)) {
-                close.refuse(Reason.RETRY_BUDGET);
-            }
         }
         return sentAll;
     }

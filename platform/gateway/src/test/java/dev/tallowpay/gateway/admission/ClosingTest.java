@@ -56,6 +56,22 @@ class ClosingTest {
         assertDoubtsEndInTimeWithinTheBound(backend);
     }
 
+    /** Here a gateway earns less than one close in 40 ms, so its line must be longer than that. */
+    @ParameterizedTest
+    @CsvSource({"false,1", "false,3", "true,3"})
+    void doubtEndsInTimeInLightTrafficToo(boolean marked, int gateways) {
+        int perSecond = 300;
+        var bench = new EdgeBench(gateways);
+        stallBehind(bench);
+        var shoppers = new Shoppers(bench, gateways, marked, true);
+        for (int i = 0; i < 60 * perSecond; i++) {
+            bench.at(i * SECOND / perSecond, () -> shoppers.checkOut(random.nextLong(), 1, null));
+        }
+        bench.runUntil(60 * SECOND);
+
+        assertThat(doubtsEndedAt).isNotEmpty().hasSize(doubts).allMatch(at -> at <= STALL_ENDS + 15 * SECOND);
+    }
+
     /** The new processes see only the refused retry, which nothing tells from a first attempt. */
     @ParameterizedTest
     @CsvSource({"1,false", "3,false", "3,true"})

@@ -7,6 +7,7 @@ import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.control.leader.ForgottenMembers;
 import dev.tallowpay.control.plan.HostChooser;
+import dev.tallowpay.control.state.SeatPlacement;
 import dev.tallowpay.control.wire.Heartbeat;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Response;
@@ -28,7 +29,11 @@ public record Advice(Cluster cluster) {
             lines.add(onControlGroup());
         }
         status.ifPresent(known -> lines.addAll(onRepairsWithoutAPlace(known)));
-        List<String> awaited = new Census(cluster).awaited();
+        List<String> nodes = cluster.view().getNodesList().stream()
+                .map(dev.tallowpay.control.state.Cluster::name)
+                .toList();
+        List<String> awaited =
+                new Census(cluster).awaited().stream().filter(nodes::contains).toList();
         if (!awaited.isEmpty()) {
             lines.add(
                     ("Service waits for %s. Start what is missing if you can: going on without it loses writes if another replica's disk is"
@@ -92,17 +97,14 @@ public record Advice(Cluster cluster) {
 
     private List<String> onOutdatedGroups(Response status) {
         var state = new dev.tallowpay.control.state.Cluster(status.getState());
-        return state
-                .storeGroups(group -> !ForgottenMembers.of(state, group, status.getHeardList())
-                        .isEmpty())
-                .stream()
-                .map(group ->
-                        ("The data of store group %s is from before most of its replicas were replaced. Put its newest data back, or give up"
-                                        + " all later writes with:%n  tallowpay replace --dir %s store-%s --accept-loss")
-                                .formatted(
-                                        group.getId(),
-                                        cluster.dir(),
-                                        state.holders(group.getId()).getLast().getIndex()))
+        return state.storeGroups(_ -> true).stream()
+                .flatMap(group -> ForgottenMembers.of(state, group, status.getHeardList()).stream()
+                        .limit(1)
+                        .map(member -> state.holders(group.getId()).get(SeatPlacement.seat(member))))
+                .map(holder ->
+                        ("The data of store group %s is from before store-%s was replaced. Put newer data back if there is any, or go on"
+                                        + " from this, and give up any later writes, with:%n  tallowpay replace --dir %s store-%2$s --accept-loss")
+                                .formatted(holder.getSeat().getGroup(), holder.getIndex(), cluster.dir()))
                 .toList();
     }
 

@@ -7,18 +7,19 @@ import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Heartbeat;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.ReplicaReport;
+import dev.tallowpay.control.wire.Seat;
 import java.util.List;
 
 /**
- * Brings back a group whose newest data is from before most of its seats changed hands. That data counts on replicas which no
+ * Brings back a group whose newest data is from before seats changed hands. That data counts on replicas which no
  * longer exist, so the seats' holders start again under those replicas' ids. The earlier processes stay fenced by their nodes'
  * ids. See journal/bugs/runbook-one-of-three-after-two-replaces.md.
  */
 public final class ForgottenMembers {
     private ForgottenMembers() {}
+
     /** Returns whether that was the group's case. */
     static boolean reinstate(Draft draft, Group group, Observations heard) {
-
         List<Integer> forgotten = of(draft, group, heard.all());
         for (int member : forgotten) {
             Node holder = draft.holders(group.getId()).get(SeatPlacement.seat(member));
@@ -53,10 +54,21 @@ public final class ForgottenMembers {
                 || accounts.size() != 1) {
             return List.of();
         }
-        List<Integer> forgotten = accounts.getFirst().stream()
+        List<Integer> members = accounts.getFirst();
+        List<Integer> seatsOfOutsiders = cluster.holders(group.getId()).stream()
+                .map(Node::getSeat)
+                .filter(seat -> !members.contains(seat.getReplica()))
+                .map(Seat::getNumber)
+                .toList();
+        List<Integer> forgotten = members.stream()
                 .filter(member ->
                         replicas.stream().noneMatch(node -> node.getSeat().getReplica() == member))
                 .toList();
-        return forgotten.size() > Cluster.minority(group) ? forgotten : List.of();
+        // After a cold start, a group can do without one member fewer than while it runs.
+        return forgotten.size() < Cluster.minority(group)
+                ? List.of()
+                : forgotten.stream()
+                        .filter(member -> seatsOfOutsiders.contains(SeatPlacement.seat(member)))
+                        .toList();
     }
 }

@@ -31,7 +31,9 @@ record Replacement(Observations heard) {
             // A node that is lost or gone was replaced by an earlier copy of this request.
             draft.node(id).filter(node -> node.getStage() != Node.Stage.LOST).ifPresent(node -> {
                 refuseIf(!node.hasSeat(), "%s holds no data; start it, or move it with 'apply'", Cluster.name(node));
-                if (request.getAcceptLoss() && ForgottenMembers.reinstate(draft, draft.groupOf(node), heard)) {
+                Group group = draft.groupOf(node);
+                if ((request.getAcceptLoss() || hasEveryWrite(draft, group))
+                        && ForgottenMembers.reinstate(draft, group, heard)) {
                     return;
                 }
                 requireSurvivors(draft, node, request.getAcceptLoss());
@@ -96,6 +98,27 @@ record Replacement(Observations heard) {
         return host;
     }
 
+    private List<ReplicaReport> reportsOf(List<Node> replicas) {
+        return replicas.stream()
+                .flatMap(node -> heard.of(node).stream())
+                .map(Heartbeat::getReplica)
+                .toList();
+    }
+
+    private AppliedWrites appliedWrites(Cluster cluster, Group group, List<ReplicaReport> reports) {
+        // While the group is led, its mark may be newer than any survivor's report.
+        return new AppliedWrites(
+                reports,
+                heard.leader(group.getId()).isPresent()
+                        ? LogPosition.getDefaultInstance()
+                        : StateMachine.markOf(cluster.state(), group.getId()).getLastWrite());
+    }
+
+    private boolean hasEveryWrite(Cluster cluster, Group group) {
+        List<ReplicaReport> reports = reportsOf(cluster.replicas(group.getId()));
+        return reports.stream().anyMatch(appliedWrites(cluster, group, reports)::areOn);
+    }
+
     private static boolean inEveryMajority(List<Integer> some, List<Integer> all) {
         return 2 * all.stream().filter(some::contains).count() >= all.size();
     }
@@ -106,10 +129,7 @@ record Replacement(Observations heard) {
         List<Node> survivors = cluster.replicas(group.getId()).stream()
                 .filter(node -> !node.equals(lost) && node.getStage() != Node.Stage.LOST && heard.answers(node))
                 .toList();
-        List<ReplicaReport> reports = survivors.stream()
-                .flatMap(node -> heard.of(node).stream())
-                .map(Heartbeat::getReplica)
-                .toList();
+        List<ReplicaReport> reports = reportsOf(survivors);
         ReplicaReport newest = reports.stream()
                 .filter(report -> report.getMembersCount() > 0)
                 .reduce((one, other) -> StateMachine.isAhead(other.getApplied(), one.getApplied()) ? other : one)
@@ -136,12 +156,7 @@ record Replacement(Observations heard) {
                 "%s cannot go on without %s, since too few other replicas have its data; start it, let them catch up, or put their data back",
                 name,
                 Cluster.name(lost));
-        // While the group is led, its mark may be newer than any survivor's report.
-        AppliedWrites writes = new AppliedWrites(
-                reports,
-                heard.leader(group.getId()).isPresent()
-                        ? LogPosition.getDefaultInstance()
-                        : StateMachine.markOf(cluster.state(), group.getId()).getLastWrite());
+        AppliedWrites writes = appliedWrites(cluster, group, reports);
         refuseIf(
                 !acceptLoss
                         && survivors.stream()

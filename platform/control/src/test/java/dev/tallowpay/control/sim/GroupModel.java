@@ -115,6 +115,14 @@ final class GroupModel {
         data = other;
     }
 
+    /** Stops all replicas, and gives them data from the time of these voters. */
+    void goBackTo(Set<Integer> earlierVoters) {
+        exchangeData(data);
+        voters.clear();
+        voters.addAll(earlierVoters);
+        seated.retainAll(earlierVoters);
+    }
+
     void step(long nanos) {
         replicas.removeIf(replica -> !replica.isAlive());
         if (!hasBegun()) {

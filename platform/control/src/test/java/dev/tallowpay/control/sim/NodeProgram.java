@@ -81,7 +81,7 @@ final class NodeProgram extends Program implements NodeProcess, StoreReplica {
 
     @Override
     public boolean ready() {
-        return sim.world.now() >= readyAt;
+        return sim.world.now() >= readyAt && (rejoined || !self.hasSeat());
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallowpay.control.plan.Topologies;
 import dev.tallowpay.control.wire.Node;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,37 @@ class SecondLossTest {
         sim.finish(sim.admin(admin -> admin.replace(List.of("store-0"), "", false)));
 
         assertThat(sim.cluster().node(successor)).isEmpty();
+    }
+
+    @Test
+    void theNewestDataServesAgainThoughItIsFromBeforeAReplace() {
+        putBackAfterAReplace();
+
+        replace(false);
+
+        assertThat(sim.node("store-0").getSeat().getReplica()).isZero();
+        sim.settle();
+    }
+
+    @Test
+    void olderDataFromBeforeAReplaceServesOnlyOnTheOperatorsWord() {
+        putBackAfterAReplace();
+        sim.store
+                .group(0)
+                .belowWatermark
+                .addAll(List.of(sim.node("store-0").getSeat().getReplica(), 1, 2));
+
+        assertThatThrownBy(() -> replace(false)).hasMessageContaining("--accept-loss");
+        replace(true);
+
+        assertThat(sim.node("store-0").getSeat().getReplica()).isZero();
+    }
+
+    private void putBackAfterAReplace() {
+        replace(false);
+        sim.settle();
+        sim.store.group(0).goBackTo(Set.of(0, 1, 2));
+        List.of("store-0", "store-1", "store-2").forEach(sim::restart);
     }
 
     private void restartSurvivors() {

@@ -8,11 +8,11 @@
 
 **Tried and undone.** Every token was asked for on the client's threads. That broke suppliers that read a thread-local, and [made one shopper pay for others](clients-pays-with-anothers-token.md), which is worse.
 
-**Fix.** The supplier stays on the caller's thread, which is interrupted when the patience ends. The interrupt is cleared before the call returns. That ends a wait in `HttpClient.send`, `Future.get`, a queue or a latch.
+**A second fix, undone too.** It interrupted the caller's thread when the patience ended. A model-run check of it found that a renewal of 1.5 s then never finished under a patience of 1 s: 4 of 4 calls failed, where only the first had before. That is worse than a late return.
 
-**What cannot be fixed.** A supplier that ignores interrupts still holds its caller, and `sendAsync` still waits for the token. A plain `ThreadLocal` can be read only on its own thread, and the manual promises suppliers that thread.
+**Why it is hard.** A plain `ThreadLocal` can be read only on its own thread, and the manual promises suppliers that thread.
 Java has no way to leave a running method but for it to return or throw. To try another thread first is no way out, since a supplier with a fallback answers there too, for the wrong account.
 
-**Tests.** `GivingUpTest.aSupplierThatWaitsIsInterruptedWhenThePatienceEnds`, which failed before. `aSupplierThatIgnoresInterruptsStillHoldsItsCallerPastThePatience` is expected to fail.
+**Test.** `GivingUpTest.aSlowFirstTokenStillHoldsItsCallerPastThePatience` is expected to fail.
 
 **Cost.** A timer for each call. A renewal that takes longer than the whole patience is cut off each time, where it used to finish for the next call.

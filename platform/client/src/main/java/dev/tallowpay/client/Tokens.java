@@ -1,6 +1,5 @@
 package dev.tallowpay.client;
 
-import dev.tallowpay.overload.threads.Interruption;
 import dev.tallowpay.overload.threads.OwnThreads;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +24,7 @@ final class Tokens {
     /** Asks on the caller's thread, whose context the supplier may need. */
     Tokens(ClientSettings settings) {
         supplier = settings.token();
-        var interruption = new Interruption(settings.patience());
-        try (interruption) {
-            first = CompletableFuture.supplyAsync(supplier, Runnable::run);
-        }
+        first = CompletableFuture.supplyAsync(supplier, Runnable::run);
     }
 
     /** Empty if there is no first token, or it does not say whose it is. */

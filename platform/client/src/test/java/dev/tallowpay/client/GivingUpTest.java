@@ -57,24 +57,7 @@ class GivingUpTest {
     }
 
     @Test
-    void aSupplierThatWaitsIsInterruptedWhenThePatienceEnds() throws Exception {
-        try (var gateway = new ScriptedGateway()) {
-            var interrupted = new CompletableFuture<Boolean>();
-            var settings = ClientSettings.of(List.of(gateway.url()), () -> awaitProvider(interrupted));
-
-            var result = new TallowpayClient(settings.withPatience(Duration.ofMillis(50)))
-                    .checkout(BASKET, 1)
-                    .send();
-
-            assertThat(interrupted).isCompletedWithValue(true);
-            assertThat(Thread.interrupted()).isFalse();
-            assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
-            assertThat(result.problem().orElseThrow().code()).isEqualTo("no_token");
-        }
-    }
-
-    @Test
-    void soIsThatOfARetryWhenItsCallEnds() throws Exception {
+    void theSupplierOfARetryIsInterruptedWhenItsCallEnds() throws Exception {
         try (var gateway = new ScriptedGateway(BOOKED)) {
             var asked = new CountDownLatch(1);
             var interrupted = new CompletableFuture<Boolean>();
@@ -142,7 +125,7 @@ class GivingUpTest {
     /** Expected to fail: see journal/bugs/clients-slow-token-outlasts-patience.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test
-    void aSupplierThatIgnoresInterruptsStillHoldsItsCallerPastThePatience() throws Exception {
+    void aSlowFirstTokenStillHoldsItsCallerPastThePatience() throws Exception {
         var token = new CompletableFuture<String>();
         try (var gateway = new ScriptedGateway()) {
             var settings = ClientSettings.of(

@@ -139,6 +139,11 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A settled order's refund got `order_not_settled`](shop-busy-disk-called-order-unsettled.md)
 - [Held units came on top of a stock that was set since](shop-held-units-top-up-a-new-stock.md)
 - [A dead group's reservations hid all others from the sweep](shop-sweep-sees-one-page.md)
+- [`accept-loss` booked nothing while format 4 was in force](shop-accept-loss-fails-in-format-4.md)
+- [A ledger that was cut off kept the sweep to itself](shop-cut-off-ledger-keeps-the-sweep.md)
+- [A dead archive stopped the freeing of all reservations](shop-dead-archive-blocks-fences.md)
+- [No call changed a hold without stranding the held units](shop-put-strands-held-units.md)
+- [One slow wait for reserved units timed out a crowd](shop-slow-wait-times-out-the-crowd.md)
 
 ## Backup and restore
 
@@ -300,6 +305,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A removed issuer was accepted behind a cut, and after `recover`](ops-removed-issuer-returns.md)
 - [An issuer that was removed from a stopped cluster was accepted when it started](ops-stopped-edit-keeps-removed-issuer.md)
 - [The upgrade dropped settings that only a tier's own hosts had](ops-upgrade-drops-tier-settings.md)
+- [The newest data could not be put back after a `replace`](ops-put-back-after-replace-hangs.md)
+- [`replace` trusted a survivor that had not heard the watermark](ops-replace-races-watermark.md)
 
 ## The gateway and admission
 
@@ -367,6 +374,10 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [An unreadable trust store ended every gateway](sign-in-bad-trust-store-ends-gateways.md)
 - [A request that could not wait for a provider's key got no ticket](sign-in-refusal-has-no-ticket.md)
 - [Tickets gave way where unmarked callers could have](tickets-give-way-to-unmarked-callers.md)
+- [A TCP balancer answered the roll call for callers who were cut off](balancer-answers-roll-call.md)
+- [Light traffic stayed with a failing peer](light-traffic-stayed-with-a-failing-peer.md)
+- [Old data gave final answers about what it lacked](old-data-gave-final-answers.md)
+- [A restore leaves hosts with two authorities, if only some have its key](restore-splits-the-authority.md)
 
 ## Under load
 

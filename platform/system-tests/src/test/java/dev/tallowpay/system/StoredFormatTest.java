@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** If this fails, the change would strand existing data. It needs a new format version, not a new sample. */
@@ -60,10 +61,10 @@ class StoredFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cluster", "backup", "archive"})
-    void allThatFormat4KeepsDoesTheSame(String part, @TempDir Path dir) throws IOException {
+    @CsvSource({"4, cluster", "4, backup", "4, archive", "5, cluster", "5, backup", "5, archive"})
+    void allThatLaterFormatsKeepDoesTheSame(int format, String part, @TempDir Path dir) throws IOException {
         Path folder = dir.resolve("cluster");
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-4.zip"))) {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-" + format + ".zip"))) {
             FormatSample.copyFiles(zip.getPath(part), dir.resolve(part));
             if (!part.equals("cluster")) {
                 Shell.tallowpay("init", "--dir", folder, "--topology", FormatSample.topologyIn(dir, ""))

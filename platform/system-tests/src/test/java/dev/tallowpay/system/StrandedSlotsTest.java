@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -115,17 +116,7 @@ class StrandedSlotsTest extends CommandTest {
         try (TestCluster cluster =
                 TestCluster.up(dir.resolve("d"), withArchive(2).toString())) {
             Cluster control = cluster.control();
-            List<Slot> staying = control.slots(Tier.STORE).subList(0, 3);
-            setPrices(cluster);
-            checkOut(cluster, "first", false);
-            copy(control, staying);
-            tallowpay("apply", "--dir", control.dir(), "--topology", withArchive(1))
-                    .ok();
-            control.reload();
-            checkOut(cluster, "second", false);
-            Instant paid = Instant.now();
-            Eventually.until("the archive to have it all", () -> hasCutAfter(archive, paid));
-            putBack(control, staying);
+            goBackToBeforeAShrinking(cluster, archive);
             List<Path> pieces;
             try (Stream<Path> files = Files.walk(archive)) {
                 pieces = files.filter(file -> file.toString().matches(".*/pieces/[-0-9a-f]+"))
@@ -159,6 +150,48 @@ class StrandedSlotsTest extends CommandTest {
             checkOut(cluster, "third", false);
             assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
         }
+    }
+
+    @Test
+    void slotsComeFromARemovedGroupsLogIfTheirTargetHasNone() throws IOException {
+        Path archive = Files.createDirectory(dir.resolve("archive"));
+        try (TestCluster cluster =
+                TestCluster.up(dir.resolve("d"), withArchive(2).toString())) {
+            Cluster control = cluster.control();
+            List<Path> left = control.slots(Tier.STORE).subList(3, 6).stream()
+                    .map(control::dataDir)
+                    .toList();
+            goBackToBeforeAShrinking(cluster, archive);
+            Folders.delete(archive.resolve(
+                    HexFormat.of().toHexDigits(control.view().getIdentity().getCluster()) + "/0/bases"));
+            for (Path folder : left) {
+                Files.move(folder, dir.resolve("elsewhere-" + folder.getFileName()));
+            }
+            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+
+            assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).ok())
+                    .contains("on store group 0, come from the archive")
+                    .doesNotContain("empty");
+
+            checkOut(cluster, "first", true);
+            checkOut(cluster, "third", false);
+            assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
+        }
+    }
+
+    /** Leaves group 0 stopped, with the first checkouts and without the second. */
+    private void goBackToBeforeAShrinking(TestCluster cluster, Path archive) throws IOException {
+        Cluster control = cluster.control();
+        List<Slot> staying = control.slots(Tier.STORE).subList(0, 3);
+        setPrices(cluster);
+        checkOut(cluster, "first", false);
+        copy(control, staying);
+        tallowpay("apply", "--dir", control.dir(), "--topology", withArchive(1)).ok();
+        control.reload();
+        checkOut(cluster, "second", false);
+        Instant paid = Instant.now();
+        Eventually.until("the archive to have it all", () -> hasCutAfter(archive, paid));
+        putBack(control, staying);
     }
 
     @Test

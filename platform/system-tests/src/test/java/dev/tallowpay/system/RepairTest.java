@@ -147,6 +147,7 @@ class RepairTest extends CommandTest {
             tallowpay("stop", "--dir", d, "gateway-0").ok();
             tallowpay("rotate", "--dir", d, "token").ok();
             tallowpay("start", "--dir", d, "gateway-0").ok();
+            String newest = control.token("shopper:ann", Duration.ofHours(1));
             control.kill(List.of(control.daemon("control-0")));
             Folders.delete(control.folder().list(d, "control-*").getFirst());
             assertThat(tallowpay("status", "--dir", d).ok()).endsWith("tallowpay recover --dir " + d);
@@ -154,6 +155,7 @@ class RepairTest extends CommandTest {
             tallowpay("recover", "--dir", d).ok();
             tallowpay("up", "--dir", d).ok();
 
+            assertThat(statuses(control, newest)).containsExactly("401");
             assertThat(statuses(control, old)).containsExactly("401");
             assertThat(cluster.balance("shopper:ann")).isEqualTo(100_000_001);
         }

@@ -8,6 +8,7 @@ A model-run review of 9305d1e7 listed the tests that had been eased after they f
 | A second admission test, with an eased workload | **Open.** The report names no test, and it was not found. |
 | `DamagedFolderTest` no longer flipped a frame's header | `aRottedFrameHeaderStopsNoRebuildAndItsSegmentIsDropped` has that case. |
 | The simulation left out seed 963's fault | The bug is fixed. Its `Machine.diskSound` is narrower than before, and `LateFounderTest` is the expected failure for that. |
+| `StockTest`: buyers of reserved units waited 1 s in all | [Eased with a fix](bugs/shop-slow-wait-times-out-the-crowd.md) that made the wait longer. A second reader had each wait bounded. |
 | `BlockedDiskTest` sends its flood 64 at a time | **Open.** Not restored. |
 | `AbortedDrillTest` accepts a broken promise when descriptors are short | **Open.** The gateway shares the drill's limit. |
 | Raft's judge forgets some votes; `RotationTest`'s woken spare; `FetchTest`'s second read; the floor under a script's 100% | **Open.** Nobody else has judged them. |

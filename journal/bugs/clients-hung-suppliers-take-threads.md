@@ -8,6 +8,6 @@
 
 **Fix.** Each renewal has a new thread, which is interrupted when its call ends. The process has at most 64. Beyond that a retry goes with its call's first token.
 
-**Tests.** `GivingUpTest.soIsThatOfARetryWhenItsCallEnds` and `onceSixtyFourSuppliersHangARetryGoesWithTheTokenThatItHas`, which failed before.
+**Tests.** `GivingUpTest.theSupplierOfARetryIsInterruptedWhenItsCallEnds` and `onceSixtyFourSuppliersHangARetryGoesWithTheTokenThatItHas`, which failed before.
 
 **Cost.** A thread's start for each retry. While 64 hang, a retry of any client in the process can get `expired_token`.

@@ -14,5 +14,3 @@
 Java has no way to leave a running method but for it to return or throw. To try another thread first is no way out, since a supplier with a fallback answers there too, for the wrong account.
 
 **Test.** `GivingUpTest.aSlowFirstTokenStillHoldsItsCallerPastThePatience` is expected to fail.
-
-**Cost.** A timer for each call. A renewal that takes longer than the whole patience is cut off each time, where it used to finish for the next call.

@@ -12,3 +12,7 @@ Without that last rule 495 and 158 attempts got 504; with it, 0 and 43 (0.2%), a
 **Cost.** While a frozen group keeps the last units reserved, their other buyers get no definite answer. In a freeze of 8 s under the first rule, 4,152 checkouts were lost, against 909 when they were declined.
 
 **Test.** `StockTest.aBuyerOutwaitsAReservationThatIsOnlySlow`.
+
+The wait for units that stay reserved grew from 250 to 750 ms, once at each ledger. So `buyersDoNotGoOnWaitingForUnitsThatStayReserved`, which allowed 1 s in all, now allows one wait of under 900 ms for each ledger.
+
+**Open.** With syncs 100 ms slower some still time out. [The script](../../harness/finds/shop-slow-wait-times-out-the-crowd/run) is expected to fail.

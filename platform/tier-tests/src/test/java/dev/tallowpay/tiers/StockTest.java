@@ -165,7 +165,9 @@ class StockTest extends Shop {
         for (int i = 0; i < 20; i++) {
             long began = world.time.elapsedMillis();
             assertThat(rejection(buyAsNeighbour("k" + i, 2))).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
-            waits += world.time.elapsedMillis() - began > 50 ? 1 : 0;
+            long waited = world.time.elapsedMillis() - began;
+            assertThat(waited).isLessThan(900);
+            waits += waited > 50 ? 1 : 0;
         }
 
         assertThat(waits).isLessThanOrEqualTo(world.ledgers.size());

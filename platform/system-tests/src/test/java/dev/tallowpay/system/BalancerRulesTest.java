@@ -281,10 +281,12 @@ class BalancerRulesTest {
                     http.sendAsync(HttpRequest.newBuilder(nginx.url()).build(), HttpResponse.BodyHandlers.discarding());
             try (Socket kept = gateway.accept()) {
                 kept.setSoTimeout(30_000);
+                // nginx takes an answer that comes before it has asked, and then never asks.
+                assertThat(firstLineOfHead(kept)).isEqualTo("GET / HTTP/1.1");
                 kept.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
 
                 assertThat(answer.get().statusCode()).isEqualTo(200);
-                assertThat(kept.getInputStream().readAllBytes()).isNotEmpty();
+                assertThat(kept.getInputStream().readAllBytes()).isEmpty();
             }
         }
     }
@@ -371,6 +373,11 @@ class BalancerRulesTest {
 
     private static String statusLine(Socket socket) throws IOException {
         socket.getOutputStream().write("HEAD /v1/keys/k HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+        return firstLineOfHead(socket);
+    }
+
+    /** Reads the whole of a message that has no body. */
+    private static String firstLineOfHead(Socket socket) throws IOException {
         List<String> head = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
                 .lines()
                 .takeWhile(line -> !line.isEmpty())

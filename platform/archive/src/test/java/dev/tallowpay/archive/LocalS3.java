@@ -2,10 +2,8 @@ package dev.tallowpay.archive;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tallowpay.rpc.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,8 +16,7 @@ public final class LocalS3 implements AutoCloseable {
             {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
                              "credentials": [{"accessKey": "test", "secretKey": "secret"}]}]}""";
 
-    private static final List<String> PORTS = List.of(
-            "s3.port",
+    private static final List<String> OTHER_PORTS = List.of(
             "s3.port.grpc",
             "master.port",
             "master.port.grpc",
@@ -56,22 +53,13 @@ public final class LocalS3 implements AutoCloseable {
                 "-s3.localSocket=s3.sock",
                 "-filer.localSocket=filer.sock",
                 "-s3.config=" + Files.writeString(folder.resolve("access.json"), ACCESS)));
-        // A socket that is bound but does not listen lets the server listen there, and keeps the port from other tests.
-        List<Socket> reservations = new ArrayList<>();
-        for (String port : PORTS) {
-            var reservation = new Socket();
-            reservations.add(reservation);
-            reservation.setReuseAddress(true);
-            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-            command.add("-" + port + "=" + reservation.getLocalPort());
-        }
+        int s3Port = ReservedPorts.onLoopback().getPort();
+        command.add("-s3.port=" + s3Port);
+        OTHER_PORTS.forEach(name ->
+                command.add("-" + name + "=" + ReservedPorts.onLoopback().getPort()));
         Path credentials = Files.writeString(
                 folder.resolve("credentials"), "[default]\naws_access_key_id = test\naws_secret_access_key = secret\n");
-        location = new ArchiveLocation(
-                "s3://history/shop",
-                null,
-                "http://127.0.0.1:" + reservations.getFirst().getLocalPort(),
-                credentials.toString());
+        location = new ArchiveLocation("s3://history/shop", null, "http://127.0.0.1:" + s3Port, credentials.toString());
         Path log = folder.resolve("weed.log");
         server = new ProcessBuilder(command)
                 .directory(folder.toFile())
@@ -79,9 +67,6 @@ public final class LocalS3 implements AutoCloseable {
                 .redirectOutput(log.toFile())
                 .start();
         awaitBucket(log);
-        for (Socket reservation : reservations) {
-            reservation.close();
-        }
     }
 
     public ArchiveLocation location() {

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallowpay.gateway.http.HttpLimits;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +26,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -91,6 +93,8 @@ final class MockGateway implements AutoCloseable {
             if (in.toString(UTF_8).startsWith("PRI")) {
                 context.pipeline()
                         .addLast(Http2FrameCodecBuilder.forServer()
+                                .initialSettings(Http2Settings.defaultSettings()
+                                        .maxConcurrentStreams(HttpLimits.DEFAULT.streams()))
                                 .decoderEnforceMaxRstFramesPerWindow(0, 0)
                                 .build())
                         .addLast(new Http2MultiplexHandler(new ChannelInitializer<Channel>() {

@@ -341,6 +341,7 @@ class SignInTest {
     }
 
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aRequestThatCannotOutwaitItsKeyGetsATicket() throws Exception {
         provider.status = 500;
         try (var pricing = TestGateway.pricing((_, _) -> {})) {

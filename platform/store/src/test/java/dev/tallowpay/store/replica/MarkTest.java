@@ -113,6 +113,8 @@ class MarkTest {
     void theArchivesMarkCoversEveryWriteOfItsLog(@TempDir Path archive) throws IOException {
         try (TestShard shard = new TestShard(folder)) {
             shard.archiveIn(archive);
+            // An election makes the test repeat a write, and the two marks may then name different copies of it.
+            shard.steadyLeader();
             for (String key : List.of("first", "second", "third")) {
                 writeAndMark(shard, key);
                 long written = shard.control.mark.getLastWrite().getIndex();

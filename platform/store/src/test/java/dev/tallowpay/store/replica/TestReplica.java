@@ -230,7 +230,7 @@ final class TestReplica implements Node {
 
     void follow(Roster roster, ClusterState view) {
         node.follow(roster);
-        loop().execute(() -> group.follow(view));
+        CompletableFuture.runAsync(() -> group.follow(view), loop()).join();
     }
 
     CompletableFuture<Reply> call(Request request, Duration budget) {

@@ -18,6 +18,7 @@ import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.rpc.Holder;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.ReservedPorts;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
@@ -25,9 +26,6 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,10 +57,10 @@ final class TestShard implements AutoCloseable {
     private final StoppableClock electionClock = new StoppableClock();
     private final Path folder;
     private final Duration patience;
-    private final List<Socket> reservations = new ArrayList<>();
     private final List<Holder> holders = new ArrayList<>();
     private final List<Holder> dead = new ArrayList<>();
     private final List<TestReplica> replicas = new CopyOnWriteArrayList<>();
+    private int peersMade;
 
     TestShard(Path folder) throws IOException {
         this(folder, RaftConfig.PATIENCE);
@@ -89,13 +87,8 @@ final class TestShard implements AutoCloseable {
                         .allMatch(replica -> !replica.status("applied").equals(0L)));
     }
 
-    /** A socket that is bound but does not listen lets the replica listen there, and keeps the port from anybody else. */
-    private Peer peerAt(int seat) throws IOException {
-        var reservation = new Socket();
-        reservations.add(reservation);
-        reservation.setReuseAddress(true);
-        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        return new Peer(Tier.STORE, seat, (InetSocketAddress) reservation.getLocalSocketAddress(), reservations.size());
+    private Peer peerAt(int seat) {
+        return new Peer(Tier.STORE, seat, ReservedPorts.onLoopback(), ++peersMade);
     }
 
     private TestReplica start(Peer peer) {
@@ -283,8 +276,5 @@ final class TestShard implements AutoCloseable {
         OPEN.remove(this);
         allowElections();
         replicas.forEach(TestReplica::stop);
-        for (Socket reservation : reservations) {
-            reservation.close();
-        }
     }
 }

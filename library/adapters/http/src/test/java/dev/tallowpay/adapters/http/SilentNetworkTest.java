@@ -46,12 +46,14 @@ class SilentNetworkTest {
 
     @Test
     void timeoutsDoNotChangeTheProtocol() throws Exception {
-        assertThat(statusesFromAForgetfulPeer(guard(HttpClient.newBuilder()))).containsOnly(200);
+        assertThat(statusesFromAForgetfulPeer(guard(HttpClient.newBuilder()), BRIEF))
+                .containsOnly(200);
     }
 
     @Test
     void callsLeaveEachConnectionThatHasGoneSilent() throws Exception {
-        assertThat(statusesFromAForgetfulPeer(guard(HttpClient.newBuilder()))).startsWith(200, 200, 200);
+        assertThat(statusesFromAForgetfulPeer(guard(HttpClient.newBuilder()), AMPLE))
+                .startsWith(200, 200, 200);
     }
 
     /** Expected to fail: see journal/bugs/public-guarded-client-keeps-dead-connection.md. It passes for as long as the bug shows. */
@@ -60,19 +62,23 @@ class SilentNetworkTest {
     void aClientThatWasWrappedReadyBuiltStillStays() throws Exception {
         GuardedHttpClient.turnOffHiddenRetries();
 
-        assertThat(statusesFromAForgetfulPeer(GuardedHttpClient.wrap(HttpClient.newHttpClient())))
+        assertThat(statusesFromAForgetfulPeer(GuardedHttpClient.wrap(HttpClient.newHttpClient()), BRIEF))
                 .as("this known issue seems cured: expect more answers")
                 .containsExactly(200);
     }
 
-    private static List<Integer> statusesFromAForgetfulPeer(HttpClient http) throws Exception {
+    /** Every fourth call follows three silent ones, and so may have to dial. */
+    private static List<Integer> statusesFromAForgetfulPeer(HttpClient http, Duration ofEveryFourth) throws Exception {
         try (var peer = new ForgetfulPeer()) {
             HttpRequest.Builder get = HttpRequest.newBuilder(peer.uri());
             List<Integer> statuses = new ArrayList<>();
             statuses.add(http.send(get.build(), BodyHandlers.discarding()).statusCode());
             for (int i = 0; i < 10; i++) {
                 try {
-                    statuses.add(http.send(get.timeout(BRIEF).build(), BodyHandlers.discarding())
+                    statuses.add(http.send(
+                                    get.timeout(i % 4 == 3 ? ofEveryFourth : BRIEF)
+                                            .build(),
+                                    BodyHandlers.discarding())
                             .statusCode());
                 } catch (UnansweredException silent) {
                     // Such a call has no status.

@@ -1,0 +1,15 @@
+# The load generator's mock gateway took only 100 streams
+
+**Found by** model-run repeats of the tests on four overloaded cores, with pauses of 250 ms.
+
+**How it showed.** `LoadGeneratorTest.aCallerWhoWaitsLongComesBackAsItLeft` failed in 2 runs of 3. Dozens of retries ended without a status after 0.5 s, with a budget of 2 s.
+The mock logged `Stream 209 does not exist for inbound frame DATA`.
+
+**Cause.** The generator puts up to 1,000 requests on a new connection before it has the server's settings. A gateway takes 4,096. `MockGateway` had Netty's default of 100, and closed the connection at more.
+A pause gathered that many. The risk is highest on few cores, where one lane sends everything.
+
+**Fix.** The mock takes as many streams as a gateway. No assertion changed.
+
+**Test.** With the arrivals changed to bursts of 400, the test failed 2 times of 2 before, and passed 3 of 3 after.
+
+**Wrong guess.** A status of 0 looked like a timeout on a slow machine.

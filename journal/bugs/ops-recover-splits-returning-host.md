@@ -11,6 +11,14 @@ Otherwise `recover` refuses, and says how to go on from that host. No advice to 
 
 **Cost.** Settings and keys that only the returning host knew are dropped.
 
-**What remains.** A host that cannot see the recovered ones still founds a cluster of its own. So it is if its view has dropped them, which the first test of the refusal showed, and by the code also if it has retired their link key. `ControlGroupTest.oneWhoseViewHasDroppedTheRecoveredHostsStillFoundsASecondCluster` passes for as long as that shows.
+**A host that could not see the recovered ones** still founded a cluster of its own, in three ways:
 
-**Test.** In `ControlGroupTest`, `aHostThatReturnsWithALaterViewJoinsTheRecoveredCluster` and `oneThatKnowsOfALaterChangeToTheStoreFoundsNoSecondCluster`.
+| Why | Fix |
+|---|---|
+| Its view had dropped them. | A view keeps the last 64 hosts that left, and `recover` asks those too. Hosts that left under an earlier release are not listed. |
+| It had [retired their link key](ops-recover-revives-link-key.md). | `recover` is refused while a host's agent answers with another link key or authority. |
+| They had recovered twice, so their view named another predecessor. | Any later recovered view with the same cluster id counts. |
+
+Recovered hosts that are stopped or cut off cannot be told from lost ones. There `recover` takes the operator's word.
+
+**Test.** In `ControlGroupTest`, `aHostThatReturnsWithALaterViewJoinsTheRecoveredCluster` and `oneThatKnowsOfALaterChangeToTheStoreFoundsNoSecondCluster`, and the two that follow it.

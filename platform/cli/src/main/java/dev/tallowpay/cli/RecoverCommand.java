@@ -16,6 +16,6 @@ final class RecoverCommand implements Runnable {
     public void run() {
         new Recovery(dir.toChange().openOriginal(), new Progress()).run();
         System.out.println(
-                "The cluster has a new identity and a new token key, so issue new tokens. Run 'up' on each host that is left, and then 'status', which names any replica to replace.");
+                "The cluster has new keys, so issue new tokens, and copy link.key to any host that returns. Run 'up' on each host that is left, and then 'status', which names any replica to replace.");
     }
 }

@@ -148,6 +148,11 @@ class RepairTest extends CommandTest {
             tallowpay("rotate", "--dir", d, "token").ok();
             tallowpay("start", "--dir", d, "gateway-0").ok();
             String newest = control.token("shopper:ann", Duration.ofHours(1));
+            Path missed = dir.resolve("missed");
+            Files.createDirectory(missed);
+            for (String part : List.of("view", "link.key", "topology.yaml")) {
+                copy(d.resolve(part), missed.resolve(part));
+            }
             control.kill(List.of(control.daemon("control-0")));
             Folders.delete(control.folder().list(d, "control-*").getFirst());
             assertThat(tallowpay("status", "--dir", d).ok()).endsWith("tallowpay recover --dir " + d);
@@ -155,6 +160,7 @@ class RepairTest extends CommandTest {
             tallowpay("recover", "--dir", d).ok();
             tallowpay("up", "--dir", d).ok();
 
+            assertRefused("runs with another link.key", "recover", "--dir", missed);
             assertThat(statuses(control, newest)).containsExactly("401");
             assertThat(statuses(control, old)).containsExactly("401");
             assertThat(cluster.balance("shopper:ann")).isEqualTo(100_000_001);

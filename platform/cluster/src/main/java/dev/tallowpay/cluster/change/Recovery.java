@@ -13,10 +13,12 @@ import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.cluster.process.Launching;
 import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.remote.ControlSession;
+import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Spec;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,6 +36,7 @@ public record Recovery(Cluster cluster, Consumer<String> progress) {
         }
         Daemon agent = cluster.daemon(ControlDaemon.AGENT);
         cluster.folder().view().newestOfAll().ifPresent(cluster::learn);
+        requireNoStrangers();
         new Launching(cluster).launch(daemon -> daemon.id() == agent.id());
         await(
                 "this host's agent to start",
@@ -47,6 +50,16 @@ public record Recovery(Cluster cluster, Consumer<String> progress) {
         }
         await("this host's nodes to restart", this::nodesHaveRestarted);
         Manifest.write(cluster);
+    }
+
+    /** Such a host is not lost. It may have recovered already, or know of a key's retirement that this one missed. */
+    private void requireNoStrangers() {
+        List<String> strangers = new Neighbours(cluster).strangers();
+        if (!strangers.isEmpty()) {
+            throw new InputException(
+                    String.join("; ", strangers)
+                            + ". If it has been through a recovery or a rotation that this host missed, copy its file here, and run this again. To go on without it, run 'down' there");
+        }
     }
 
     private Spec withoutIssuers(ClusterState view) {

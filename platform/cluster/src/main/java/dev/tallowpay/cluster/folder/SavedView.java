@@ -60,6 +60,13 @@ public record SavedView(Folder folder) {
             ClusterState view =
                     before.filter(known -> !supersedes(offered, known)).orElse(offered);
             before.ifPresent(known -> followRenaming(known, view));
+            if (before.filter(known -> Views.succeeds(view, known)).isPresent()) {
+                // The file's key would pass for the operator's if the recovered cluster has never had it.
+                Secrets.put(
+                        folder,
+                        folder.linkSecret(),
+                        Keys.current(view.getLinkKeys()).getSecret().toByteArray());
+            }
             if (!read(file()).equals(Optional.of(view))) {
                 write(CURRENT, view);
             }

@@ -8,6 +8,7 @@ import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.node.TlsContexts;
 import dev.tallowpay.node.control.AgentProcess;
 import dev.tallowpay.node.control.LinkKeys;
@@ -48,6 +49,16 @@ public final class Consoles {
                 ? AgentProcess.name(daemon.host().name())
                 : daemon.name();
         return ConsoleClient.connect(name, address, keys, tls, patience);
+    }
+
+    /** The host need not be one of the cluster's any more. */
+    ConsoleClient connectToAgent(Host host, Duration patience) throws IOException {
+        return ConsoleClient.connect(
+                AgentProcess.name(host.getName()),
+                new InetSocketAddress(host.getAddress(), host.getPort()),
+                keys,
+                tls,
+                patience);
     }
 
     /** One command whose answer is JSON. */

@@ -27,10 +27,15 @@ import javax.net.ssl.SSLException;
 /** Asks running processes for their views. It takes no leader, so a folder that has missed changes catches up from anybody. */
 public record Neighbours(Cluster cluster) {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration AGENTS_PATIENCE = Duration.ofSeconds(5);
     private static final int MOST_HOSTS = 12;
 
     /** @param difference what keeps it from talking to this folder; empty if nothing does */
     private record Greeting(Daemon daemon, String difference) {}
+
+    private interface Dial {
+        ConsoleClient connect() throws IOException;
+    }
 
     /** Cheap while an agent runs here, since that keeps the folder current. */
     public void catchUp() {
@@ -65,6 +70,20 @@ public record Neighbours(Cluster cluster) {
     public List<String> differences() {
         List<Greeting> greetings = greet();
         return describe(greetings, viewsOf(greetings));
+    }
+
+    /** A line for each host, past ones included, whose agent runs with other secrets than this folder's. */
+    public List<String> strangers() {
+        Consoles consoles = new Consoles(cluster);
+        return Consoles.each(
+                        Views.holders(cluster.view()),
+                        host -> difference(() -> consoles.connectToAgent(host, AGENTS_PATIENCE))
+                                .filter(difference -> !difference.isEmpty())
+                                .map(difference ->
+                                        "host %s runs with another %s".formatted(host.getName(), difference)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private boolean learnFrom(Map<Daemon, ClusterState> views) {
@@ -115,14 +134,19 @@ public record Neighbours(Cluster cluster) {
     }
 
     private static Optional<Greeting> greet(Consoles consoles, Daemon daemon) {
+        return difference(() -> consoles.connect(daemon, PATIENCE)).map(difference -> new Greeting(daemon, difference));
+    }
+
+    /** As in a {@link Greeting}, if there is an answer. */
+    private static Optional<String> difference(Dial dial) {
         try {
-            consoles.connect(daemon, PATIENCE).close();
-            return Optional.of(new Greeting(daemon, ""));
+            dial.connect().close();
+            return Optional.of("");
         } catch (ConsoleClient.StrangerException e) {
-            return Optional.of(new Greeting(daemon, "link.key"));
+            return Optional.of("link.key");
         } catch (IOException e) {
             boolean untrusted = e instanceof SSLException && e.getCause() instanceof CertificateException;
-            return untrusted ? Optional.of(new Greeting(daemon, "certificate authority")) : Optional.empty();
+            return untrusted ? Optional.of("certificate authority") : Optional.empty();
         }
     }
 

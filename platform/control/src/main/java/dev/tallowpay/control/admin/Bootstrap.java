@@ -78,7 +78,7 @@ public final class Bootstrap {
 
         List<Host> hosts = known.getHostsList();
 
-        return inspect(everybody(known)).thenCompose(views -> {
+        return inspect(everybody(known, Views.holders(known))).thenCompose(views -> {
             List<ClusterState> states =
                     views.values().stream().map(Response::getState).toList();
             Optional<ClusterState> later = states.stream()
@@ -106,7 +106,7 @@ public final class Bootstrap {
                         .orElseGet(() -> install(stragglers, known));
             }
             refuseIf(
-                    states.stream().anyMatch(view -> Views.isRecoveredFrom(view, known)),
+                    states.stream().anyMatch(view -> Views.hasGoneOnWithout(view, known)),
                     "other hosts have recovered already, from a view that lacks this host's changes to the store or its issuers, so it cannot join them. Keep its data. To go on from this host instead, run 'down' on those, and then this again");
             List<Host> own = survivors.stream()
                     .filter(host -> !isForeign(
@@ -123,13 +123,13 @@ public final class Bootstrap {
 
     /** Hands the view to everybody who answers. Those who knew the control group only at addresses that it has left need that. */
     public CompletableFuture<Map<Endpoint, Response>> announce(ClusterState view) {
-        return calls.askEach(everybody(view), Request.newBuilder().setInstall(view), PATIENCE);
+        return calls.askEach(
+                everybody(view, view.getHostsList()), Request.newBuilder().setInstall(view), PATIENCE);
     }
 
-    private static List<Endpoint> everybody(ClusterState view) {
+    private static List<Endpoint> everybody(ClusterState view, List<Host> hosts) {
         return Stream.concat(
-                        agents(view.getHostsList()).stream(),
-                        view.getNodesList().stream().map(new Cluster(view)::endpoint))
+                        agents(hosts).stream(), view.getNodesList().stream().map(new Cluster(view)::endpoint))
                 .toList();
     }
 

@@ -11,6 +11,9 @@ import java.util.Optional;
 
 /** Hosts join, change their addresses, and leave. */
 record HostSteps(Observations heard) {
+    /** Every view carries them. */
+    private static final int MOST_DEPARTED = 64;
+
     void admit(Draft draft) {
         for (Host host : List.copyOf(draft.state().getHostsList())) {
             // A host that still speaks from its address has not moved: the other voice is a copy of it.
@@ -40,6 +43,10 @@ record HostSteps(Observations heard) {
                     && draft.nodes(node -> node.getHost().equals(host.getName()))
                             .isEmpty()) {
                 draft.edit().removeHosts(draft.state().getHostsList().indexOf(host));
+                draft.edit().addDeparted(host);
+                if (draft.state().getDepartedCount() > MOST_DEPARTED) {
+                    draft.edit().removeDeparted(0);
+                }
                 draft.because("host %s has left", host.getName());
             }
         }

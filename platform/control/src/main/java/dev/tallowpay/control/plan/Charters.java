@@ -89,7 +89,7 @@ public final class Charters {
     }
 
     /**
-     * For a cluster whose control group has lost its majority. It gets a new identity and a new token key, so neither a
+     * For a cluster whose control group has lost its majority. It gets a new incarnation and new keys, so neither a
      * node nor a caller can take it for the old one, should that still be running somewhere.
      *
      * @param newest the newest view that could be found
@@ -116,6 +116,14 @@ public final class Charters {
                         newest.getTokenKeys().getFloor())
                 + LEAP;
         Keys.put(draft, KeyKind.TOKEN, Keys.withFloor(newest.getTokenKeys(), key));
+        // The lost hosts may have retired any known link key. Those keys serve only to hand the charter out.
+        int link = Keys.newest(newest.getLinkKeys()) + 1;
+        Keys.put(
+                draft,
+                KeyKind.LINK,
+                newest.getLinkKeys().toBuilder()
+                        .addKeys(Keys.key(link, Keys.draw(random)))
+                        .setCurrent(link));
         Spec spec = knowEveryRemoval(draft, survivors) ? newest.getSpec() : withoutIssuers.apply(newest);
         if (!spec.equals(newest.getSpec())) {
             Specs.adopt(draft, spec);
@@ -165,6 +173,10 @@ public final class Charters {
                     tokens.toBuilder()
                             .addKeys(Keys.key(version, wrap.apply(Keys.draw(random))))
                             .setCurrent(version));
+        }
+        if (charter.hasPredecessor()) {
+            KeyRing links = charter.getLinkKeys();
+            Keys.put(draft, KeyKind.LINK, Keys.withFloor(links, links.getCurrent()));
         }
         draft.put(draft.group(CONTROL_GROUP).orElseThrow().toBuilder().setStage(Group.Stage.SERVING));
         draft.edit().setFounded(true);

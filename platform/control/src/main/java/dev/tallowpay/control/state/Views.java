@@ -1,10 +1,16 @@
 package dev.tallowpay.control.state;
 
 import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Endpoint;
+import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.Identity;
 import dev.tallowpay.control.wire.Predecessor;
 import dev.tallowpay.control.wire.Tier;
 import dev.tallowpay.files.Sha256;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Which of two copies of a cluster's state may take the other's place. */
 public final class Views {
@@ -32,6 +38,26 @@ public final class Views {
                                 && earlier.getSpec().getIssuerRemovals()
                                         <= later.getSpec().getIssuerRemovals()
                                 && placementSha256(earlier).equals(predecessor.getPlacementSha256())));
+    }
+
+    /** Whether the view is of a recovery that the other has missed, or of a later one still. */
+    public static boolean hasGoneOnWithout(ClusterState view, ClusterState other) {
+        return isRecoveredFrom(view, other)
+                || (view.hasPredecessor()
+                        && view.getIdentity().getCluster()
+                                == other.getIdentity().getCluster()
+                        && !sameCluster(view.getIdentity(), other.getIdentity())
+                        && view.getVersion() > other.getVersion());
+    }
+
+    /** The hosts that may have a view of this cluster: its own, and those that have left. */
+    public static List<Host> holders(ClusterState view) {
+        Set<Endpoint> taken =
+                view.getHostsList().stream().map(Cluster::endpoint).collect(Collectors.toSet());
+        return Stream.concat(
+                        view.getHostsList().stream(),
+                        view.getDepartedList().stream().filter(host -> !taken.contains(Cluster.endpoint(host))))
+                .toList();
     }
 
     /** From any version of the other's cluster. */

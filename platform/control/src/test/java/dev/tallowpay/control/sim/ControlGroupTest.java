@@ -23,9 +23,9 @@ import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.control.wire.Tier;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The control group's own life: how it begins, comes back and is replaced, and what goes on without it. */
@@ -284,8 +284,10 @@ final class ControlGroupTest {
         sim.finish(sim.recover("a"));
         sim.await("a new identity", () -> !sim.judge.latest().getIdentity().equals(before.getIdentity()));
 
-        sim.machines.forEach(Machine::boot);
-        sim.finish(sim.recover("a"));
+        for (String late : List.of("b", "c")) {
+            returnWithKeyOf(sim, late, "a");
+            sim.finish(sim.recover(late));
+        }
         sim.settle();
         ClusterState after = sim.judge.latest();
         assertThat(after.getIdentity().getCluster())
@@ -318,17 +320,40 @@ final class ControlGroupTest {
         assertThat(sim.machine("a").view().getIdentity()).isEqualTo(before.getIdentity());
     }
 
-    /** Expected to fail: see journal/bugs/ops-recover-splits-returning-host.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
     @Test
-    void oneWhoseViewHasDroppedTheRecoveredHostsStillFoundsASecondCluster() {
+    void norDoesOneWhoseViewHasDroppedTheRecoveredHosts() {
         Sim sim = recoveredWithout(Topologies.spec("a b", 1, 3));
 
-        ClusterState second = sim.finish(sim.recover("a"));
+        assertThatThrownBy(() -> sim.finish(sim.recover("a"))).hasMessageContaining("have recovered already");
+    }
 
-        assertThat(second.getIdentity())
-                .as("this known issue seems cured: expect a refusal")
-                .isNotEqualTo(sim.machine("c").view().getIdentity());
+    @Test
+    void norDoesOneThatHasMissedTwoRecoveries() {
+        Sim sim = recoveredWithout(Topologies.spec("a b c", 1, 3).setSettings("later"));
+        Machine c = sim.machine("c");
+        ClusterState second = Charters.recover(c.view(), Set.of("c"), ClusterState::getSpec, sim.world.random);
+        c.crash();
+        c.volume.cache("host").install(second);
+        c.boot();
+        sim.machine("a").linkKey = Keys.current(second.getLinkKeys()).getSecret();
+
+        assertThatThrownBy(() -> sim.finish(sim.recover("a"))).hasMessageContaining("have recovered already");
+    }
+
+    @Test
+    void aRecoveryEndsEveryLinkKeyThatTheLostHostsMayHaveRetired() {
+        Sim sim = recoveredWithout(Topologies.spec("a b c", 1, 3).setSettings("later"));
+
+        assertThat(Keys.accepted(sim.machine("c").view().getLinkKeys()))
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(
+                        sim.machine("a").view().getLinkKeys().getKeysList());
+    }
+
+    private static void returnWithKeyOf(Sim sim, String host, String recovered) {
+        sim.machine(host).linkKey =
+                Keys.current(sim.machine(recovered).view().getLinkKeys()).getSecret();
+        sim.machine(host).boot();
     }
 
     /** Host c misses the change, and recovers alone. Then host a returns. */
@@ -343,7 +368,7 @@ final class ControlGroupTest {
         sim.machine("c").boot();
         sim.finish(sim.recover("c"));
         sim.world.runFor(10 * SECONDS);
-        sim.machine("a").boot();
+        returnWithKeyOf(sim, "a", "c");
         return sim;
     }
 }

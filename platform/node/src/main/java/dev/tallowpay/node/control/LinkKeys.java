@@ -24,6 +24,13 @@ public record LinkKeys(ByteString given) {
         return read(file).held(view);
     }
 
+    /** The view's alone. */
+    static List<byte[]> accepted(ClusterState view) {
+        return Keys.accepted(view.getLinkKeys()).stream()
+                .map(key -> key.getSecret().toByteArray())
+                .toList();
+    }
+
     public List<byte[]> held(ClusterState view) {
         return Keys.held(view, given).stream().map(ByteString::toByteArray).toList();
     }

@@ -38,6 +38,11 @@ final class LinkTransport implements Transport {
 
     private @Nullable KeyRing held;
 
+    private long incarnation;
+
+    /** A recovered cluster may not know that the key with which this process started has been retired. */
+    private boolean recovered;
+
     LinkTransport(LinkPort port, HostNames names, LinkKeys keys) {
         this.port = port;
         this.names = names;
@@ -97,9 +102,11 @@ final class LinkTransport implements Transport {
 
     /** Holds the view's link keys from now on. Call from one thread. */
     void follow(ClusterState view) {
+        recovered |= incarnation != 0 && incarnation != view.getIdentity().getIncarnation();
+        incarnation = view.getIdentity().getIncarnation();
         if (!Objects.equals(view.getLinkKeys(), held)) {
             held = view.getLinkKeys();
-            port.holdKeys(keys.held(view));
+            port.holdKeys(recovered ? LinkKeys.accepted(view) : keys.held(view));
         }
     }
 

@@ -7,9 +7,10 @@ Release `1120b0c4` starts, though clients with the old `ca.pem` cannot connect t
 
 **Cause.** Each host decides alone. One with the key takes the backup's authority, and one without keeps the folder's.
 
-**Open.** A host without the key has the same files whether the others have it or not, and `restore` talks to no other host. If none has it, the operator wants the folder's authority kept.
-Exchanging every authority that `init` made would end the split, but would also leave no way to refuse a leaked one. Undoing the fix would bring back a worse bug: that one followed the manual's steps, and no command reported it.
+**Fix.** A host decides by `ca.pem`, which all hosts share. An authority that `init` made is exchanged, and an operator's stays. A host without the key signs its certificates with the backup's, and deletes that again.
 
-**The way out.** Copy `ca.pem`, `node.*` and `gateway.*` from `tls/` of the host with the key to the others.
+**A wrong guess.** This was first rejected for leaving no way to refuse a leaked authority. But nothing runs between `restore` and `up`, so `tls/` can be replaced then.
 
-**Test.** `BlueprintTest.aHostThatWasNotGivenTheAuthoritysKeyStillEndsWithAnotherAuthority`, expected to fail.
+**Cost.** Taking `tls/ca.key` away no longer keeps the authority of `init`.
+
+**Test.** `BlueprintTest.aHostThatWasNotGivenTheAuthoritysKeyGetsTheSameAuthorityAndNoKey`.

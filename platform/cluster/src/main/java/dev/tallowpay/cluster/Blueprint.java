@@ -105,11 +105,16 @@ public record Blueprint(
         return List.of(files).stream().allMatch(file -> secrets.containsKey(name(folder, file)));
     }
 
+    /** Of a file that it {@linkplain #has has}. */
+    byte[] contents(Folder folder, Path file) {
+        return Base64.getDecoder().decode(secrets.get(name(folder, file)));
+    }
+
     /** Writes these files, if it has them all. */
     void putBack(Folder folder, Path... files) {
         if (has(folder, files)) {
             for (Path file : files) {
-                folder.write(file, Base64.getDecoder().decode(secrets.get(name(folder, file))));
+                folder.write(file, contents(folder, file));
             }
         }
     }

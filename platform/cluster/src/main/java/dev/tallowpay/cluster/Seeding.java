@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -195,23 +196,37 @@ public final class Seeding implements AutoCloseable {
         }
     }
 
-    /** Without the authority's key, a folder's certificates are the operator's. */
-    private static boolean takesAuthority(Folder folder, Blueprint blueprint) {
+    /**
+     * An operator's authority stays, unless it is the backup's too. All hosts must decide alike, so it does not count whether
+     * this one has the key.
+     */
+    private static boolean takesAuthority(Folder folder, Blueprint blueprint) throws IOException {
         KeyFiles authority = folder.authority();
         return folder.topologies().inForce().tls()
-                && Files.exists(authority.key())
-                && blueprint.has(folder, authority.certificate(), authority.key());
+                && blueprint.has(folder, authority.certificate(), authority.key())
+                && (!Files.exists(authority.certificate())
+                        || Certificates.isOwnAuthority(folder)
+                        || Arrays.equals(
+                                folder.read(authority.certificate()),
+                                blueprint.contents(folder, authority.certificate())));
     }
 
-    /** Clients trust the backup's authority, and not the one that {@code init} has made. */
+    /** Clients trust the backup's authority, and not the one that {@code init} has made. A host without the key is left without. */
     private static void exchangeAuthority(Folder folder, Blueprint blueprint, Topology topology) {
+        KeyFiles authority = folder.authority();
         folder.delete(folder.linkIdentity().certificate());
         if (topology.gatewayCertificate() == null) {
             folder.delete(folder.gatewayIdentity(topology).certificate());
         }
-        blueprint.putBack(
-                folder, folder.authority().certificate(), folder.authority().key());
-        Certificates.provide(folder, topology);
+        Path borrowed = folder.run("backup-ca.key");
+        Path key = Files.exists(authority.key()) ? authority.key() : borrowed;
+        blueprint.putBack(folder, authority.certificate());
+        try {
+            folder.write(key, blueprint.contents(folder, authority.key()));
+            Certificates.provideWith(folder, topology, key);
+        } finally {
+            folder.delete(borrowed);
+        }
     }
 
     private static boolean hasBeenUsed(Folder folder) throws IOException {

@@ -12,13 +12,21 @@ import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.KeyFiles;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.junit.jupiter.api.Tag;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,27 +144,27 @@ class BlueprintTest {
     }
 
     @Test
-    void aFolderFromInitGetsTheAuthorityThatClientsTrustUnlessItsCertificatesAreTheOperators() throws IOException {
+    void aFolderFromInitGetsTheAuthorityThatClientsTrustUnlessItsCertificatesAreTheOperators() throws Exception {
         Cluster prod = init("prod", "tls: true");
         Cluster fresh = Cluster.init(dir.resolve("fresh"), prod.topology());
         Cluster managed = Cluster.init(dir.resolve("managed"), prod.topology());
-        Files.delete(managed.folder().authority().key());
+        giveOperatorsAuthority(managed);
         String operators = Files.readString(managed.authorityFile());
+        String issued = Files.readString(managed.folder().linkIdentity().certificate());
 
         for (Cluster target : List.of(fresh, fresh, managed)) {
             Seeding.begin(target.dir(), Blueprint.of(prod), "1", CUT, Optional.empty())
                     .close();
-            CertificateChecks.requireOneSet(target.folder(), target.topology());
+            CertificateChecks.requireOneSet(fresh.folder(), fresh.topology());
         }
 
         assertThat(fresh.authorityFile()).hasSameBinaryContentAs(prod.authorityFile());
         assertThat(managed.authorityFile()).hasContent(operators);
+        assertThat(managed.folder().linkIdentity().certificate()).hasContent(issued);
     }
 
-    /** Expected to fail: see journal/bugs/restore-splits-the-authority.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
     @Test
-    void aHostThatWasNotGivenTheAuthoritysKeyStillEndsWithAnotherAuthority() throws IOException {
+    void aHostThatWasNotGivenTheAuthoritysKeyGetsTheSameAuthorityAndNoKey() throws IOException {
         Cluster prod = init("prod", "tls: true");
         Cluster withKey = Cluster.init(dir.resolve("a"), prod.topology());
         Cluster without = Cluster.init(dir.resolve("b"), prod.topology());
@@ -170,9 +178,13 @@ class BlueprintTest {
                     .close();
         }
 
-        assertThat(Files.readString(without.authorityFile()))
-                .as("this known issue seems cured: expect one authority")
-                .isNotEqualTo(Files.readString(withKey.authorityFile()));
+        CertificateChecks.requireOneSet(without.folder(), without.topology());
+        assertThat(without.authorityFile())
+                .hasSameBinaryContentAs(withKey.authorityFile())
+                .hasSameBinaryContentAs(prod.authorityFile());
+        try (Stream<Path> files = Files.walk(without.dir())) {
+            assertThat(files).noneMatch(file -> file.toString().endsWith("ca.key"));
+        }
     }
 
     @Test
@@ -200,6 +212,16 @@ class BlueprintTest {
                 Seeding.begin(dir.resolve("new"), Blueprint.of(view.build()), "1", CUT, Optional.empty())) {
             assertThat(seeding.cluster().topology().shards()).isEqualTo(groups);
             assertThat(seeding.stores()).hasSize(6);
+        }
+    }
+
+    private static void giveOperatorsAuthority(Cluster cluster) throws Exception {
+        KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        X500Name name = new X500Name("CN=Operator");
+        var draft = new JcaX509v3CertificateBuilder(
+                name, BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(CUT), name, pair.getPublic());
+        try (var pem = new JcaPEMWriter(Files.newBufferedWriter(cluster.authorityFile()))) {
+            pem.writeObject(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate())));
         }
     }
 

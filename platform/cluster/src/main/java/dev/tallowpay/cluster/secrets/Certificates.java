@@ -72,6 +72,25 @@ public final class Certificates {
 
     /** The seed is for the authority, if there is none. Hosts that use the same one trust each other's certificates */
     public static void provide(Folder folder, Topology topology, byte[] seed) {
+        try {
+            if (!Files.exists(folder.authority().certificate())) {
+                createAuthority(folder, keyPairOf(seed));
+            }
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new ClusterException("cannot make a certificate authority", e);
+        }
+        provideWith(folder, topology, folder.authority().key());
+    }
+
+    /** Whether Tallowpay has made the folder's authority, and not its operator. */
+    public static boolean isOwnAuthority(Folder folder) throws IOException {
+        return readPem(folder.authority().certificate()) instanceof X509CertificateHolder authority
+                && authority.getSubject().equals(AUTHORITY);
+    }
+
+    /** For a folder that has its authority, whose key may be elsewhere. */
+    public static void provideWith(Folder folder, Topology topology, Path authorityKey) {
+        KeyFiles authority = new KeyFiles(folder.authority().certificate(), authorityKey);
         // A host that the topology has dropped serves until its nodes have moved.
         Stream<String> serving = folder.view().read().stream()
                 .flatMap(view -> view.getHostsList().stream())
@@ -83,11 +102,10 @@ public final class Certificates {
                                 IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName, address))
                         .toArray(GeneralName[]::new));
         try {
-            if (!Files.exists(folder.authority().certificate())) {
-                createAuthority(folder, keyPairOf(seed));
-            }
+
             issue(
                     folder,
+                    authority,
                     folder.linkIdentity(),
                     "node",
                     names,
@@ -95,7 +113,7 @@ public final class Certificates {
                     KeyPurposeId.id_kp_clientAuth);
             KeyFiles gateway = folder.gatewayIdentity(topology);
             if (topology.gatewayCertificate() == null) {
-                issue(folder, gateway, "gateway", names, KeyPurposeId.id_kp_serverAuth);
+                issue(folder, authority, gateway, "gateway", names, KeyPurposeId.id_kp_serverAuth);
             }
             CertificateChecks.requireOneSet(folder, topology);
             for (Path file : List.of(gateway.certificate(), gateway.key())) {
@@ -117,19 +135,22 @@ public final class Certificates {
     }
 
     private static void issue(
-            Folder folder, KeyFiles files, String subject, GeneralNames names, KeyPurposeId... purposes)
+            Folder folder,
+            KeyFiles issuer,
+            KeyFiles files,
+            String subject,
+            GeneralNames names,
+            KeyPurposeId... purposes)
             throws IOException, GeneralSecurityException, OperatorCreationException {
         if (Files.exists(files.certificate())) {
             X509CertificateHolder existing = (X509CertificateHolder) readPem(files.certificate());
             // Without the authority's key, certificates are the operator's to issue.
-            if (!Files.exists(folder.authority().key()) || namesAll(existing, names)) {
+            if (!Files.exists(issuer.key()) || namesAll(existing, names)) {
                 return;
             }
         }
-        X509CertificateHolder authority =
-                (X509CertificateHolder) readPem(folder.authority().certificate());
-        PrivateKey signer = new JcaPEMKeyConverter()
-                .getPrivateKey((PrivateKeyInfo) readPem(folder.authority().key()));
+        X509CertificateHolder authority = (X509CertificateHolder) readPem(issuer.certificate());
+        PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) readPem(issuer.key()));
         KeyPair pair = newKeyPair();
         X509v3CertificateBuilder draft = draft(new X500Name("CN=Tallowpay " + subject), pair)
                 .addExtension(

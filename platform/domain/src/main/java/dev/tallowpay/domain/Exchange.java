@@ -151,9 +151,15 @@ public record Exchange(
         send(Placement.slotOf(subject.toByteArray()), question, answered, 0);
     }
 
+    /** Says that there is no such thing, which old data cannot know. */
+    public void deny(Rejection.Reason unknown, boolean fromOldData) {
+        answer(fromOldData ? Rejection.Reason.HISTORY_LOST : unknown);
+    }
+
     /** Ends the attempt as the store's {@link Answer} says, which did nothing. */
     public void passOnRejection(Span answer) {
-        var rejection = Trusted.parse(Answer.parser(), answer).getRejection();
+        Answer parsed = Trusted.parse(Answer.parser(), answer);
+        var rejection = parsed.getRejection();
         switch (rejection.getReason()) {
             // Not OVERLOADED: the shard still has room for other callers.
             case BACKLOGGED -> refuse(Cause.UNFAIR);
@@ -164,6 +170,8 @@ public record Exchange(
                 }
             }
             case RESERVATION_FENCED, KEY_RESERVING, STOCK_UNAVAILABLE -> answer(Rejection.Reason.PRICES_UNAVAILABLE);
+            case UNKNOWN_ORDER -> deny(Rejection.Reason.UNKNOWN_ORDER, parsed.getFromOldData());
+            case UNKNOWN_CURSOR -> deny(Rejection.Reason.UNKNOWN_CURSOR, parsed.getFromOldData());
             case REASON_UNSPECIFIED, UNRECOGNIZED ->
                 throw new IllegalStateException("an unexpected answer from the store");
             default ->

@@ -76,7 +76,7 @@ final class Orders {
                         answer,
                         sale -> OrderIds.of(caller.text(), sale).equals(id));
             } else if (sold && isUnknown(answer)) {
-                readShoppersCopy(exchange, order);
+                readShoppersCopy(exchange, order, answer.getFromOldData());
             } else {
                 exchange.passOnRejection(bytes);
             }
@@ -84,7 +84,7 @@ final class Orders {
     }
 
     /** A shopper can tell its merchant of an order sooner than settlement does. */
-    private static void readShoppersCopy(Exchange exchange, OrderId order) {
+    private static void readShoppersCopy(Exchange exchange, OrderId order, boolean merchantsIsOld) {
         String merchant = exchange.view().caller().text();
         Runnable unsure = () -> exchange.answer(Rejection.Reason.ORDER_NOT_SETTLED);
         exchange.with(exchange.call(), _ -> unsure.run())
@@ -97,7 +97,7 @@ final class Orders {
                                 answer,
                                 sale -> Names.subject(sale.getCounterparty()).equals(merchant));
                     } else if (isUnknown(answer)) {
-                        exchange.answer(Rejection.Reason.UNKNOWN_ORDER);
+                        exchange.deny(Rejection.Reason.UNKNOWN_ORDER, merchantsIsOld || answer.getFromOldData());
                     } else {
                         unsure.run();
                     }

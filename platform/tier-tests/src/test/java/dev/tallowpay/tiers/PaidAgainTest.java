@@ -113,6 +113,32 @@ class PaidAgainTest extends Shop {
     }
 
     @Test
+    void oldDataDeniesNoOrderOrCursorUntilTheLossIsAccepted() throws IOException {
+        Shard shoppers = world.shards.getFirst();
+        Shard.Rollback rollback = shoppers.copyTo(folder.resolve("copy"));
+        pay(100);
+        long cursor = world.ask(Calls.events(shopper, 0, 10)).getEvents().getNext();
+        order = place(buyTea("unsettled", 1, 100));
+        rollback.run();
+        world.time.pass(Duration.ofSeconds(5));
+        var reads = List.of(
+                Calls.order(shopper, order),
+                Calls.events(shopper, cursor, 10),
+                Calls.orders(shopper, cursor, 10),
+                Calls.order(merchant, order));
+
+        assertThat(reads)
+                .extracting(read -> world.ask(read).getRejection().getReason())
+                .containsOnly(Rejection.Reason.HISTORY_LOST);
+
+        lose(shoppers, () -> {});
+
+        assertThat(reads)
+                .extracting(read -> world.ask(read).getRejection().getReason())
+                .containsOnly(Rejection.Reason.UNKNOWN_ORDER, Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    @Test
     void aTopUpWhoseCreditIsLostGetsAFinalAnswerOnceThatIsAccepted() throws IOException {
         Shard shoppers = world.shards.getFirst();
         Shard.Rollback rollback = shoppers.copyTo(folder.resolve("copy"));

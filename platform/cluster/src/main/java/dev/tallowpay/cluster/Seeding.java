@@ -74,7 +74,11 @@ public final class Seeding implements AutoCloseable {
             install(folder, topology, blueprint, cut, time, host);
             host.ifPresent(folder::setHost);
             Cluster whole = Cluster.open(dir);
-            return new Seeding(folder, host.map(whole::onHost).orElse(whole), lock);
+            Cluster own = host.map(whole::onHost).orElse(whole);
+            if (host.isPresent() || !isEveryHost(folder)) {
+                new EarlierRestore(own).requireNone();
+            }
+            return new Seeding(folder, own, lock);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;

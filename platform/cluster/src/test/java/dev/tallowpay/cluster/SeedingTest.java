@@ -1,14 +1,15 @@
 package dev.tallowpay.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.Optional;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,15 +34,21 @@ class SeedingTest {
         assertThat(restore(saved, "a", Optional.of("a"))).isEqualTo(restore(saved, "b", Optional.of("b")));
     }
 
-    /** A known issue: see journal/bugs/ops-second-restore-shares-identity.md. */
-    @Tag("known-issue")
     @Test
-    void expectedToFailSoIsEachRestoreOnSeveralHosts() throws IOException {
-        Blueprint saved = init(HOSTS);
+    void anIdentityThatHasRunIsNotRestoredAgain() throws IOException {
+        Path clusters = Files.createDirectories(dir.resolve("archive/clusters"));
+        Blueprint saved = init(HOSTS + ", archive: " + dir.resolve("archive"));
+        Files.createFile(clusters.resolve(HexFormat.of().toHexDigits(restore(saved, "trial", Optional.of("a")))));
 
-        assertThat(restore(saved, "real", Optional.of("a")))
-                .as("this known issue seems cured: expect another identity")
-                .isEqualTo(restore(saved, "trial", Optional.of("a")));
+        assertThatThrownBy(() -> restore(saved, "real", Optional.of("a")))
+                .hasMessageContaining("'init' an empty folder");
+        assertThatThrownBy(() -> Seeding.requireFinished(dir.resolve("real"))).isInstanceOf(InputException.class);
+    }
+
+    @Test
+    void anArchiveThatIsGoneStopsNoRestore() throws IOException {
+        assertThat(restore(init(HOSTS + ", archive: " + dir.resolve("gone")), "real", Optional.of("a")))
+                .isNotZero();
     }
 
     private Blueprint init(String keys) throws IOException {

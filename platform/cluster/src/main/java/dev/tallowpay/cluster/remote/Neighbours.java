@@ -66,6 +66,11 @@ public record Neighbours(Cluster cluster) {
         return heard;
     }
 
+    /** Whether any process runs with this folder's secrets. */
+    public boolean anyAnswers() {
+        return greet().stream().anyMatch(greeting -> greeting.difference().isEmpty());
+    }
+
     /** A line for each host that cannot work with this folder. */
     public List<String> differences() {
         List<Greeting> greetings = greet();

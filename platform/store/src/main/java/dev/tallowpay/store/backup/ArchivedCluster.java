@@ -46,6 +46,11 @@ public final class ArchivedCluster {
         this.leftBehind = leftBehind;
     }
 
+    /** Whether a cluster with this id has shipped any of its log. */
+    public static boolean isIn(ObjectStore store, long cluster) throws IOException {
+        return GroupObjects.clustersIn(store).contains(cluster);
+    }
+
     /** Hosts that went on after a recovery had left them behind count as a cluster of their own. */
     public static List<ArchivedCluster> allIn(ObjectStore store) throws IOException {
         List<ArchivedCluster> all = new ArrayList<>();

@@ -17,6 +17,6 @@ Refunding the shopper at once lost: a merchant who has shipped could no longer c
 
 **Tests.** `RolledBackShardTest.aHeldOrderThatThePayeesHaveLostCanStillEnd`, on real processes, got 404 for its void before the fix. `RecountTest` has the expiry, the units, a repeat, and the orders that must stay away.
 
-**Left,** by reading: if the shopper's group loses a hold's end, that is a lost credit like a refund's, and is booked as one. The shopper's copy of the order stays `held`.
+The shopper's side is [a bug of its own](shopper-stays-held-after-accept-loss.md).
 
 **A wrong guess.** A limit on what a void returns was written, on the belief that a shopper's account sums its holds. It does not, as the tests showed, and the limit was removed.

@@ -111,6 +111,37 @@ class RolledBackShardTest {
     }
 
     @Test
+    void aHoldWhoseEndThePayersHaveLostEndsForThemToo() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "small")) {
+            Cluster control = cluster.control();
+            cluster.write(MERCHANT, "PUT /v1/products/tea", "price", "{\"price\": 1, \"hold_s\": 86400}");
+            long before = cluster.balance(SHOPPER);
+            String order = "/v1/orders/"
+                    + cluster.write(SHOPPER, "POST /v1/checkouts", "held", CHECKOUT)
+                            .body()
+                            .path("order_id")
+                            .asText();
+            await(() -> cluster.read(MERCHANT, "/v1/account").body().has("held"));
+            new Stores(cluster).assertAgree();
+            control.stop(replicas(control, PAYERS));
+            for (Slot store : replicas(control, PAYERS)) {
+                Folders.copy(control.dataDir(store), dir.resolve("old" + store.name()));
+            }
+            control.up();
+            cluster.write(MERCHANT, "POST " + order + "/void", "void", "");
+            await(() -> cluster.balance(SHOPPER) == before);
+            restore(control, PAYERS, "old");
+            assertThatThrownBy(control::up).hasMessageContaining("has lost history");
+
+            Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS).ok();
+
+            assertThat(cluster.read(SHOPPER, order).body().toString()).contains("\"voided\"");
+            assertThat(cluster.balance(SHOPPER)).isEqualTo(before);
+            Shell.tallowpay("books", "--dir", control.dir()).ok();
+        }
+    }
+
+    @Test
     void theLedgerBearsWitnessWhenEveryStoreHostGoesBack() throws IOException {
         try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
             Cluster control = cluster.control();

@@ -5,7 +5,6 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.SaleLines.Sale;
-import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.RestoreHold;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,8 +14,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Gives merchants the held orders back that only their shoppers still have, since only a merchant's group ends a hold. It may
- * be interrupted and repeated. See journal/bugs/store-holds-after-accept-loss.md.
+ * Gives merchants the held orders back that only their shoppers still have, since only a merchant's group ends a hold, and gives
+ * shoppers the ends that they have lost. It may be interrupted and repeated. See journal/bugs/store-holds-after-accept-loss.md.
  *
  * @param giveUp do without them if history cannot be read
  */
@@ -38,9 +37,16 @@ record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
         }
         Placement placement = Placement.of(cluster.slotTable());
         for (RestoreHold hold : lost) {
-            groups.ask(placement.shardOf(Names.subject(Names.merchant(hold.getMerchant()))), "restore-hold", hold);
+            groups.ask(placement.shardOf(Names.subject(SaleLines.partyOf(hold))), "restore-hold", hold);
         }
-        report.accept("Held orders that were lost, and are back with their merchants: %s.".formatted(lost.size()));
+        long ends = lost.stream().filter(RestoreHold::hasShopper).count();
+        if (ends < lost.size()) {
+            report.accept(
+                    "Held orders that were lost, and are back with their merchants: %s.".formatted(lost.size() - ends));
+        }
+        if (ends > 0) {
+            report.accept("Ends of holds that were lost, and are back with their shoppers: %s.".formatted(ends));
+        }
         return true;
     }
 
@@ -63,9 +69,7 @@ record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
         List<RestoreHold> lost = new ArrayList<>();
         if (!unmatched.isEmpty()) {
             lists.readHeld(cluster.dir().resolve("held-" + cut.id()), hold -> {
-                Entry sale = hold.getSale();
-                if (unmatched.remove(
-                        Sale.ofOrder(hold.getMerchant(), sale.getCounterparty().getShopper(), sale.getSerial()))) {
+                if (unmatched.contains(Sale.of(hold))) {
                     lost.add(hold);
                 }
             });

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.api;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.RestoreHold;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,19 +26,42 @@ public final class SaleLines {
         void read(Consumer<ByteBuffer> chunks) throws IOException;
     }
 
-    /** Beside the lines of held orders: a {@link RestoreHold} for each of their payments, after its length. */
+    /** Beside the lines of held orders: a {@link RestoreHold} for each of their payments and ends, after its length. */
     public static final String HELD_FILE = "held";
 
     public record Sale(int product, long reservation) {
-        /** A held order may have neither, so a digest of its names stands for both. */
-        public static Sale ofOrder(String merchant, String shopper, ByteString serial) {
-            String names = merchant + '\0' + shopper + '\0' + HexFormat.of().formatHex(serial.toByteArray());
+        /** A held order may have neither, so a digest of its names stands for both. What each party may lack is counted apart. */
+        public static Sale ofOrder(Party lacking, Party other, ByteString serial) {
+            String names = Names.subject(lacking)
+                    + '\0'
+                    + Names.subject(other)
+                    + '\0'
+                    + HexFormat.of().formatHex(serial.toByteArray());
             ByteBuffer digest = Names.serial(Names.text(names)).asReadOnlyByteBuffer();
             return new Sale(digest.getInt(), digest.getLong());
+        }
+
+        /** The order that must be unmatched for this to be due. */
+        public static Sale of(RestoreHold hold) {
+            return ofOrder(
+                    partyOf(hold),
+                    hold.getEntry().getCounterparty(),
+                    hold.getEntry().getSerial());
         }
     }
 
     private SaleLines() {}
+
+    public static Party partyOf(RestoreHold hold) {
+        return hold.hasShopper() ? Names.shopper(hold.getShopper()) : Names.merchant(hold.getMerchant());
+    }
+
+    public static boolean endsHold(Entry entry) {
+        return switch (entry.getKind()) {
+            case CAPTURE, VOID, EXPIRY -> true;
+            default -> false;
+        };
+    }
 
     public static byte[] line(int product, long reservation, int units) {
         return ByteBuffer.allocate(LINE_BYTES)

@@ -242,18 +242,20 @@ public final class Commands {
 
     private Answer restoreHold(Request request) {
         RestoreHold hold = request.getCommand().getRestoreHold();
-        RequestChecks.check(hold);
-        Party party = Names.merchant(hold.getMerchant());
-        byte[] merchant = holdings.requireOpen(Parties.keyOf(party));
-        SealedOrder sealed = new SealedOrder(recalled(merchant, request).getOrderList());
+        Party party = RequestChecks.check(hold);
+        byte[] owner = holdings.requireOpen(Parties.keyOf(party));
+        SealedOrder sealed = new SealedOrder(recalled(owner, request).getOrderList());
         if (parts.links.lostHistory()) {
             return Answers.rejected(Rejection.Reason.HISTORY_LOST);
         }
-        if (parts.past.order(party, Recall.orderOf(hold), sealed).sale() == null) {
-            FlatNotice sale = FlatNotice.of(merchant, FlatEntry.of(hold.getSale()));
+        SealedOrder order = parts.past.order(party, Recall.orderOf(hold), sealed);
+        if (hold.hasShopper() ? order.awaits(hold.getEntry()) : order.sale() == null) {
+            FlatNotice notice = FlatNotice.of(owner, FlatEntry.of(hold.getEntry()));
             changing();
-            parts.recounts.undoFor(merchant, hold.getSale());
-            parts.notices.take(sale);
+            if (hold.hasMerchant()) {
+                parts.recounts.undoFor(owner, hold.getEntry());
+            }
+            parts.notices.take(notice);
         }
         return Answers.APPLIED;
     }

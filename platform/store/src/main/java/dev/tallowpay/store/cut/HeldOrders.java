@@ -3,8 +3,10 @@ package dev.tallowpay.store.cut;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.SaleLines;
+import dev.tallowpay.store.api.SaleLines.Sale;
 import dev.tallowpay.store.api.cut.Sales;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.history.SavedBlocks;
 import dev.tallowpay.store.state.SavedState;
@@ -15,16 +17,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 
 /**
  * One shard's part of the search for held orders that nothing would ever end. A payment counts for its order. The merchant's
- * entry counts against it, and so does an end that the shopper is told of, whether they have arrived or not.
+ * entry counts against it, and so does an end that the shopper is told of, whether they have arrived or not. In a second count, for ends
+ * that the shopper lacks, the merchant's end counts for the order too.
  */
 public final class HeldOrders {
-    private static final Set<Entry.Kind> ENDS = Set.of(Entry.Kind.CAPTURE, Entry.Kind.VOID, Entry.Kind.EXPIRY);
-
     private final OutputStream lines;
     private final OutputStream payments;
 
@@ -56,36 +56,48 @@ public final class HeldOrders {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("nobody waits for the list");
         }
-        boolean ofShopper = entry.getCounterparty().hasMerchant();
         boolean sale = entry.getKind() == Entry.Kind.ORDER && entry.getHoldS() > 0;
-        if (!sale && !(ofShopper && ENDS.contains(entry.getKind()))) {
+        if (!sale && !SaleLines.endsHold(entry)) {
             return;
         }
+        boolean ofShopper = entry.getCounterparty().hasMerchant();
         String id = owner.substring(owner.indexOf(':') + 1);
-        String merchant = ofShopper ? entry.getCounterparty().getMerchant() : id;
-        String shopper = ofShopper ? id : entry.getCounterparty().getShopper();
-        SaleLines.Sale order = SaleLines.Sale.ofOrder(merchant, shopper, serialOf(entry));
+        Party merchant = ofShopper ? entry.getCounterparty() : Names.merchant(id);
+        Party shopper = ofShopper ? Names.shopper(id) : entry.getCounterparty();
+        boolean sent = sale == ofShopper;
         try {
-            lines.write(SaleLines.line(order.product(), order.reservation(), sale && ofShopper ? 1 : -1));
-            if (sale && ofShopper) {
-                RestoreHold.newBuilder()
-                        .setMerchant(merchant)
-                        .setSale(otherSideOf(shopper, entry))
-                        .build()
-                        .writeDelimitedTo(payments);
+            if (sale || ofShopper) {
+                count(Sale.ofOrder(merchant, shopper, serialOf(entry)), sent);
+            }
+            count(Sale.ofOrder(shopper, merchant, serialOf(entry)), sent);
+            if (sent) {
+                otherSideOf(sale ? shopper : merchant, entry).writeDelimitedTo(payments);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static Entry.Builder otherSideOf(String shopper, Entry payment) {
-        return payment.toBuilder()
+    private void count(Sale order, boolean sent) throws IOException {
+        lines.write(SaleLines.line(order.product(), order.reservation(), sent ? 1 : -1));
+    }
+
+    private static RestoreHold otherSideOf(Party sender, Entry sent) {
+        long amount = -sent.getChange() - sent.getHeldChange();
+        Entry.Builder other = sent.toBuilder()
                 .clearKey()
                 .clearChange()
-                .setHeldChange(-payment.getChange())
-                .setCounterparty(Names.shopper(shopper))
-                .setSerial(serialOf(payment));
+                .clearHeldChange()
+                .setCounterparty(sender)
+                .setSerial(serialOf(sent));
+        RestoreHold.Builder hold = RestoreHold.newBuilder();
+        return sender.hasShopper()
+                ? hold.setMerchant(sent.getCounterparty().getMerchant())
+                        .setEntry(other.setHeldChange(amount))
+                        .build()
+                : hold.setShopper(sent.getCounterparty().getShopper())
+                        .setEntry(other.setChange(amount))
+                        .build();
     }
 
     private static ByteString serialOf(Entry entry) {

@@ -90,7 +90,7 @@ public final class KnownCommands {
             Write 20
             ChangePrice 1 2 3
             Command 16
-            RestoreHold 1 2
+            RestoreHold 1 2 3
             """;
 
     public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4, 5, FORMAT_5));

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.history;
 
+import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OrderId;
@@ -54,6 +55,12 @@ public record SealedOrder(List<Event> events) {
     /** The first, whole, with its key and reservation. */
     public @Nullable Event sale() {
         return sales().findFirst().orElse(null);
+    }
+
+    /** Whether this can be the end of its hold, which has had none. */
+    public boolean awaits(Entry end) {
+        return sales().map(Event::getEntry).anyMatch(sale -> sale.getHoldS() > 0 && sale.getTimeMs() <= end.getTimeMs())
+                && events.stream().map(Event::getEntry).noneMatch(SaleLines::endsHold);
     }
 
     /** Null without the sale. */

@@ -3,6 +3,7 @@ package dev.tallowpay.store.recent;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OrderId;
@@ -38,8 +39,7 @@ public record Recall(History history) {
         }
         if (command.hasRestoreHold()) {
             RestoreHold hold = command.getRestoreHold();
-            RequestChecks.check(hold);
-            return order(Names.merchant(hold.getMerchant()), orderOf(hold));
+            return order(RequestChecks.check(hold), orderOf(hold));
         }
         if (!command.hasWrite()) {
             return Recalled.getDefaultInstance();
@@ -70,7 +70,7 @@ public record Recall(History history) {
     }
 
     public static OrderId orderOf(RestoreHold hold) {
-        return requireNonNull(SealedOrder.orderOf(Names.merchant(hold.getMerchant()), hold.getSale()));
+        return requireNonNull(SealedOrder.orderOf(SaleLines.partyOf(hold), hold.getEntry()));
     }
 
     public static @Nullable OrderId orderOf(Write write) {

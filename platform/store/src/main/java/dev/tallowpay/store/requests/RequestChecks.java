@@ -2,6 +2,7 @@ package dev.tallowpay.store.requests;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -109,16 +110,30 @@ public final class RequestChecks {
         InvalidRequest.unless(units <= Integer.MAX_VALUE, "a quantity is out of range");
     }
 
-    public static void check(RestoreHold hold) {
-        Entry sale = hold.getSale();
-        Parties.keyOf(Names.merchant(hold.getMerchant()));
-        Parties.keyOf(sale.getCounterparty());
-        checkRole(sale.getCounterparty().hasShopper());
-        checkTime(sale.getTimeMs());
-        checkAmount(sale.getHeldChange());
-        InvalidRequest.unless(
-                sale.getKind() == Entry.Kind.ORDER && sale.getHoldS() > 0 && sale.getChange() == 0 && !sale.hasKey(),
-                "it is no held order");
+    /** Returns the party that gets the entry. */
+    public static Party check(RestoreHold hold) {
+        Party party = SaleLines.partyOf(hold);
+        Entry entry = hold.getEntry();
+        Parties.keyOf(party);
+        Parties.keyOf(entry.getCounterparty());
+        checkTime(entry.getTimeMs());
+        if (hold.hasShopper()) {
+            checkRole(entry.getCounterparty().hasMerchant());
+            checkAmount(entry.getChange());
+            InvalidRequest.unless(
+                    SaleLines.endsHold(entry) && entry.hasStatus() && entry.getHeldChange() == 0 && !entry.hasKey(),
+                    "it is no end of a hold");
+        } else {
+            checkRole(entry.getCounterparty().hasShopper());
+            checkAmount(entry.getHeldChange());
+            InvalidRequest.unless(
+                    entry.getKind() == Entry.Kind.ORDER
+                            && entry.getHoldS() > 0
+                            && entry.getChange() == 0
+                            && !entry.hasKey(),
+                    "it is no held order");
+        }
+        return party;
     }
 
     public static long totalOf(Checkout checkout) {

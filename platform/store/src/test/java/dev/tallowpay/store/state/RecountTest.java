@@ -36,7 +36,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -268,6 +270,34 @@ class RecountTest {
         assertThat(lostHolds()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,false"})
+    void aShopperGetsALostEndOnceIfItStillHasThePayment(boolean paid, boolean sealed) throws IOException {
+        setStock(1);
+        Path unpaid = copy(shoppers);
+        hold();
+        if (sealed) {
+            seal();
+        }
+        Path held = copy(shoppers);
+        merchants.decide(write(MERCHANT, "void", Write.newBuilder().setVoidHold(order(SHOPPER, "held"))));
+        assertThat(lostHolds()).as("on its way").isEmpty();
+        merchants.settleWith(shoppers);
+        lose(shoppers, paid ? held : unpaid);
+        merchants.settleWith(shoppers);
+        shoppers.settleWith(merchants);
+        assertThat(shoppers.balance(SHOPPER) < 0).isEqualTo(paid);
+
+        List<Request> restoring = lostHolds();
+        restoring.forEach(shoppers::ask);
+        seal();
+        restoring.forEach(shoppers::ask);
+
+        assertThat(restoring).hasSize(paid ? 1 : 0);
+        assertThat(shoppers.balance(SHOPPER)).isZero();
+        assertThat(lostHolds()).isEmpty();
+    }
+
     @Test
     void aHoldOnItsWayIsNotLost() throws IOException {
         shoppers.decide(changed(
@@ -354,12 +384,16 @@ class RecountTest {
             Files.copy(folder.resolve(SaleLines.HELD_FILE), held);
             return listed;
         });
-        RestoreHold only = RestoreHold.parseDelimitedFrom(new ByteArrayInputStream(held.toByteArray()));
-        List<Request> lost = new ArrayList<>();
+        Set<SaleLines.Sale> unmatched = new HashSet<>();
         SaleLines.match(
-                chunks -> chunks.accept(ByteBuffer.wrap(lines.toByteArray())),
-                3,
-                (_, _) -> lost.add(command(Command.newBuilder().setRestoreHold(only))));
+                chunks -> chunks.accept(ByteBuffer.wrap(lines.toByteArray())), 3, (order, _) -> unmatched.add(order));
+        List<Request> lost = new ArrayList<>();
+        for (var listed = new ByteArrayInputStream(held.toByteArray()); listed.available() > 0; ) {
+            RestoreHold hold = RestoreHold.parseDelimitedFrom(listed);
+            if (unmatched.contains(SaleLines.Sale.of(hold))) {
+                lost.add(command(Command.newBuilder().setRestoreHold(hold)));
+            }
+        }
         return lost;
     }
 

@@ -298,10 +298,10 @@ public final class Api implements RequestHandler {
 
         @Override
         public void accept(Check token) {
-            // A turn at the checker is no pause of this gateway. A fetch is like one, and the edge paces what it lets
-            // go.
+            // A turn at the checker is no pause of this gateway, unlike a fetch or the wait before the request was
+            // read.
             if (!(token instanceof Delayed)) {
-                request.notReadyBefore(clock.nanos());
+                request.notReadyBefore(request.readyAt() + clock.nanos() - exchange.startedAt);
             }
             try {
                 proceed(token);

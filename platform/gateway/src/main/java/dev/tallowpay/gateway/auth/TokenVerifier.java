@@ -27,7 +27,7 @@ public final class TokenVerifier {
     /** The token is good, and speaks for this subject. */
     public record Valid(String subject, int keyVersion) implements Check {}
 
-    /** The same, found only after a wait for its provider's keys. All who waited hear so together. */
+    /** The same, found only after a wait for its provider's keys, or through a pause. All who waited hear so together. */
     public record Delayed(Valid valid) implements Check {}
 
     /** The token was good once. */

@@ -69,7 +69,7 @@ final class Checker {
     private final FairQueue<Job> queue;
     private final FairQueue<Parked> parked;
 
-    /** Those whose wait for keys is over. They may be many, so they take turns with the newcomers. */
+    /** Those whose wait for keys, or through a pause, is over. They may be many, so they take turns with the newcomers. */
     private final FairQueue<Job> released;
 
     /** The connections whose latest token was invalid. However many they are, together they get every second turn. */
@@ -105,10 +105,22 @@ final class Checker {
     }
 
     /** Call on any thread. Returns the refusal if there is no room, and {@code done} is then never called. */
-    @SuppressWarnings("ReferenceEquality") // Equal jobs are still two requests.
     @Nullable
     Check submit(Job job) {
-        for (Job dropped : queue.offer(turnOf(job), job)) {
+        return offer(queue, job);
+    }
+
+    /** The same, for one of the many that a pause has held up, and whose callers can wait. Only memory limits those. */
+    @Nullable
+    Check submitHeldUp(Job job) {
+        Check refusal = offer(released, job);
+        queue.wake();
+        return refusal;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Equal jobs are still two requests.
+    private @Nullable Check offer(FairQueue<Job> line, Job job) {
+        for (Job dropped : line.offer(turnOf(job), job)) {
             if (dropped == job) {
                 metrics.checked(BUSY);
                 return BUSY;
@@ -151,10 +163,10 @@ final class Checker {
         }
     }
 
-    private void work(Job job, boolean wasParked) {
+    private void work(Job job, boolean wasHeldUp) {
         Check check = check(job);
         if (check != null) {
-            finish(job, wasParked && check instanceof Valid valid ? new Delayed(valid) : check);
+            finish(job, wasHeldUp && check instanceof Valid valid ? new Delayed(valid) : check);
         }
     }
 

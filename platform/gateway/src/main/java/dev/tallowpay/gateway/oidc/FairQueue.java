@@ -26,6 +26,7 @@ final class FairQueue<T> {
     private final ToIntFunction<T> weigher;
     private final Group root = new Group();
     private long weight;
+    private boolean woken;
 
     FairQueue(long capacity, ToIntFunction<T> weigher) {
         this.capacity = capacity;
@@ -52,15 +53,22 @@ final class FairQueue<T> {
 
     /** Null if nothing comes within that time, and perhaps sooner. */
     synchronized @Nullable T poll(long timeoutNanos) throws InterruptedException {
-        if (isEmpty()) {
+        if (isEmpty() && !woken) {
             TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
         }
+        woken = false;
         if (isEmpty()) {
             return null;
         }
         T item = root.takeNext();
         weight -= weigher.applyAsInt(item);
         return item;
+    }
+
+    /** Ends the wait of the current {@link #poll}, or else of the next. */
+    synchronized void wake() {
+        woken = true;
+        notifyAll();
     }
 
     synchronized List<T> removeIf(Predicate<T> leaves) {

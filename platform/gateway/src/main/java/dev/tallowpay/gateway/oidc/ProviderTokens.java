@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.bytes.Words;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.WaitQueue;
 import io.netty.util.AsciiString;
 import java.lang.System.Logger.Level;
 import java.security.MessageDigest;
@@ -48,8 +49,12 @@ public final class ProviderTokens {
             return known;
         }
         var sender = new Checker.Sender(request.source(), request.connection(), request.heldBytes());
-        return checker.submit(new Checker.Job(
-                token.toString(), digest, sender, clock.nanos(), deadline, check -> deliver(check, deadline, later)));
+        long now = clock.nanos();
+        var job = new Checker.Job(
+                token.toString(), digest, sender, now, deadline, check -> deliver(check, deadline, later));
+        boolean heldUp =
+                request.outlastsItsBacklog(deadline, now) && WaitQueue.outlastsStall(deadline, request.readyAt());
+        return heldUp ? checker.submitHeldUp(job) : checker.submit(job);
     }
 
     private void deliver(Check check, Deadline deadline, Consumer<Check> later) {

@@ -34,11 +34,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SignInTest {
     private static final RSAKey RSA = rsa(2_048, "rsa");
     private static final ECKey EC = ec("ec");
+    private static final Duration PAUSE = Duration.ofMillis(800);
 
     private final List<String> submitted = new CopyOnWriteArrayList<>();
     private final AtomicLong lastArrivedAt = new AtomicLong();
@@ -396,6 +399,47 @@ class SignInTest {
 
             assertThat(wire.read().status()).isEqualTo(201);
             assertThat(lastArrivedAt.get()).isLessThan(releasedAt);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000", "30000"})
+    void theEdgeSeesHowLongANewTokenLayUnread(String deadlineMillis) throws Exception {
+        Call call = checkout(provider.token(EC, "new")).set("deadline-ms", deadlineMillis);
+
+        assertThat(sendDuringAPause(List.of(call))).containsExactly(201);
+        long now = requireNonNull(gateway).onLoop(gateway.loop()::nanos);
+        assertThat(Duration.ofNanos(now - lastArrivedAt.get())).isGreaterThan(PAUSE.dividedBy(2));
+    }
+
+    @Test
+    void moreNewTokensOutwaitAPauseThanTheCheckersQueueHolds() throws Exception {
+        List<Call> calls = new ArrayList<>();
+        for (int i = 0; i < 2_000; i++) {
+            calls.add(checkout(provider.token(EC, "new" + i)));
+        }
+
+        assertThat(sendDuringAPause(calls)).containsExactly(201);
+    }
+
+    /** Returns the statuses. The provider's keys are known by then. */
+    private Set<Integer> sendDuringAPause(List<Call> calls) throws Exception {
+        start();
+        try (Http2Wire wire = new Http2Wire(requireNonNull(gateway).socket(), true)) {
+            assertThat(wire.call(checkout(provider.token(EC, "ann"))).status()).isEqualTo(201);
+            Runnable thaw = gateway.freeze();
+            wire.send(calls.getFirst());
+            // The rest may not fit into the socket.
+            CompletableFuture.delayedExecutor(PAUSE.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(thaw);
+            for (Call call : calls.subList(1, calls.size())) {
+                wire.send(call);
+            }
+            Set<Integer> statuses = new HashSet<>();
+            for (int i = 0; i < calls.size(); i++) {
+                statuses.add(wire.read().status());
+            }
+            return statuses;
         }
     }
 

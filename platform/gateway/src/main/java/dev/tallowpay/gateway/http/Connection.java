@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean leaving;
     private boolean lingering;
     private boolean proxied;
+    private boolean shared;
     private int tokenHash;
 
     private int inProgress;
@@ -279,9 +279,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void enrol(Inbound request) {
         proxied = request.proxied();
         int earlier = tokenHash;
-        tokenHash = Objects.hashCode(request.header(Header.AUTHORIZATION));
+        CharSequence token = request.header(Header.AUTHORIZATION);
+        tokenHash = token == null ? earlier : token.hashCode();
         // A proxy that does not say so still shows by mixing its callers.
-        all.roll().onRequest(this, request, proxied || (earlier != 0 && earlier != tokenHash), readAt);
+        boolean ofSeveral = proxied || (earlier != 0 && earlier != tokenHash);
+        shared |= ofSeveral;
+        all.roll().onRequest(this, request, ofSeveral, readAt);
+    }
+
+    /** Whether it has ever looked like a proxy's or a server's, and not like one device's. */
+    boolean shared() {
+        return shared;
     }
 
     /** For a protocol without pings. */

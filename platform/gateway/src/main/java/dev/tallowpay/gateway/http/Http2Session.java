@@ -63,7 +63,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
                 connection::after,
                 () -> ping(WATCH_PING),
                 connection::delivery,
-                connection::reportAlive);
+                connection::reportAlive,
+                connection::shared);
     }
 
     @Override

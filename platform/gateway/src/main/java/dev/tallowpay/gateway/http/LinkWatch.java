@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Clock;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -48,6 +49,7 @@ final class LinkWatch {
     private final Runnable ping;
     private final Supplier<Delivery> delivery;
     private final LongConsumer onAlive;
+    private final BooleanSupplier shared;
     private long requestAt;
     private long inputAt;
     private int credit;
@@ -59,13 +61,18 @@ final class LinkWatch {
     private boolean hurried;
     private int looks;
 
-    /** {@code onAlive} hears of each moment at which a quiet caller is found to have been reachable. */
+    /**
+     * @param onAlive hears of each moment at which a quiet caller is found to have been reachable
+     * @param shared whether the connection has carried several callers
+     */
     LinkWatch(
             Clock clock,
             BiConsumer<Duration, Runnable> timer,
             Runnable ping,
             Supplier<Delivery> delivery,
-            LongConsumer onAlive) {
+            LongConsumer onAlive,
+            BooleanSupplier shared) {
+        this.shared = shared;
         this.onAlive = onAlive;
         this.clock = clock;
         this.timer = timer;
@@ -117,7 +124,9 @@ final class LinkWatch {
             reached = true;
             onAlive.accept(pingedAt);
         }
-        watching = !cutOff && !(quiet && pinged && credit < REQUESTS_PER_PING);
+        // A page's few calls are followed by a rest. A PING that is lost in it would date and delay the next call.
+        boolean devicesBurst = quiet && !pinged && credit < BUSY_CREDIT && !shared.getAsBoolean();
+        watching = !cutOff && !devicesBurst && !(quiet && pinged && credit < REQUESTS_PER_PING);
         hurried = false;
         if (watching && quiet) {
             credit = Math.max(0, credit - REQUESTS_PER_PING);

@@ -16,9 +16,10 @@ class LinkWatchTest {
     private final VirtualTime time = new VirtualTime();
     private int pings;
     private int foundAlive;
+    private boolean shared = true;
     private Delivery delivery = Delivery.ACKNOWLEDGED;
-    private final LinkWatch watch =
-            new LinkWatch(time, new VirtualLoop(time)::after, () -> pings++, () -> delivery, _ -> foundAlive++);
+    private final LinkWatch watch = new LinkWatch(
+            time, new VirtualLoop(time)::after, () -> pings++, () -> delivery, _ -> foundAlive++, () -> shared);
 
     private OptionalLong request() {
         time.pass(Duration.ofMillis(1));
@@ -105,6 +106,27 @@ class LinkWatchTest {
 
         assertThat(pings).isEqualTo(40);
         assertThat(time.idle()).isTrue();
+    }
+
+    @Test
+    void aDeviceWhoseLinkDropsAfterAFewCallsIsNotHeldToThatTime() {
+        shared = false;
+        IntStream.range(0, 20).forEach(_ -> request());
+        delivery = Delivery.RETRANSMITTING;
+        pass(40);
+
+        assertThat(pings).isZero();
+        assertThat(request()).isEmpty();
+    }
+
+    @Test
+    void oneCallerWhoKeepsAConnectionBusyIs() {
+        shared = false;
+        IntStream.range(0, 100).forEach(_ -> request());
+        delivery = Delivery.RETRANSMITTING;
+        pass(40);
+
+        assertThat(request()).isPresent();
     }
 
     @Test

@@ -1,6 +1,6 @@
 # A crowd buys limited stock, most of it from one merchant, while each shard stalls, is cut off and crashes. Other
 # merchants hold their orders. The checker counts the units: those sold and those left must make up the stock.
-market: {merchants: 20, stock: 100_000, hold: 5s}
+market: {merchants: 20, stock: 100_000_000, hold: 5s}
 streams:
   crowd:
     mix: {limited_checkout: 1}

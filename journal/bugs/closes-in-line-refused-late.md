@@ -13,4 +13,4 @@ That is worse than a late refusal. `ClosingTest.doubtEndsInTimeInLightTrafficToo
 | Line | Why it has no such bound |
 |---|---|
 | Marked retries that lack their ticket or patience | Tried, with 80 ms. Our own client then finished fewer checkouts than callers who ignore hints, 99.2% against 99.97% at worst, and three cases of `CoordinatedEdgeTest` failed. |
-| First attempts under the ceiling | Not tried. The bunch at the end of a short delay must be delayed and not refused (`CeilingTest`), and takes 0.2 s to leave. |
+| First attempts under the ceiling | It has one [while a surge lasts](ceiling-line-refuses-late.md). But the bunch at the end of a short delay must be delayed and not refused (`CeilingTest`), and takes 0.2 s to leave. |

@@ -175,6 +175,11 @@ final class Attempt implements Send, WaitQueue.Waiter {
     }
 
     @Override
+    public void callsAgain() {
+        traffic.spare().chargeSecondCall(payment);
+    }
+
+    @Override
     public boolean waitsInstead(long landedAt) {
         long now = traffic.clock().nanos();
         if (now - arrivedAt() <= Scheduler.QUICK_NANOS || !job.canWait() || !scheduler.backlog.keepsBeside(this, now)) {

@@ -121,6 +121,18 @@ final class Backlog {
         }
     }
 
+    /** Under the ceiling, those who are about to expire take the tokens of newcomers, who can still be refused in time. */
+    void sendUrgent(long now) {
+        for (int turns = spare.underCeiling() ? occupied.size() : 0; turns > 0; turns--) {
+            Path path = occupied.removeFirst();
+            occupied.addLast(path);
+            while (!path.blocked && path.queue.urgent() && spare.payToken(now) != Payment.NONE) {
+                path.prepaid = Math.max(0, path.prepaid - 1);
+                release(path, Payment.TOKEN, now);
+            }
+        }
+    }
+
     /** Sends all that can be paid for. */
     void send(boolean mayUseSpare, long now) {
         for (int unpaid = 0; unpaid < occupied.size(); ) {

@@ -72,13 +72,18 @@ final class Ceiling {
         if (!counting()) {
             return true;
         }
-        double perNano = part * (rateOf(marked, earned, taken) + rateOf(unmarked, earned, taken)) / 1e9;
+        double perNano = rate(earned, taken) / 1e9;
         tokens = Math.min(1 + perNano * DEPTH_NANOS, tokens + perNano * (now - filledAt));
         filledAt = now;
         return tokens >= 1 - overdraft;
     }
 
-    /** The tokens a second that unmarked callers can count on at this server. */
+    /** This server's tokens a second. */
+    double rate(double earned, double taken) {
+        return part * (rateOf(marked, earned, taken) + rateOf(unmarked, earned, taken));
+    }
+
+    /** Those that unmarked callers can count on. */
     double unmarkedRate(double earned, double taken) {
         return part * rateOf(unmarked, earned, taken);
     }

@@ -34,6 +34,8 @@ final class Lines {
     private final ArrayDeque<Attempt> brief = new ArrayDeque<>();
     private final ArrayDeque<Attempt> patient = new ArrayDeque<>();
     private final ArrayDeque<Attempt> held = new ArrayDeque<>();
+    private final Overflow ofMarked = new Overflow();
+    private final Overflow ofUnmarked = new Overflow();
 
     Lines(SpareAccount spare) {
         this.spare = spare;
@@ -50,7 +52,9 @@ final class Lines {
 
     /** Under the ceiling, a slot takes an unmarked first attempt's place. Where those are too few, it must not cost a marked one's. */
     private boolean crowdsOut(Attempt told) {
-        return told.population.capped() && !spare.unmarkedMakeRoom() && held.size() > SLOT_ROOM * heldRoom() + 1;
+        return told.population.capped()
+                && !spare.unmarkedMakeRoom()
+                && held.size() > SLOT_ROOM * cutBy(ofMarked, heldRoom()) + 1;
     }
 
     /** Lets an attempt that is owed wait, if it will be paid for in time. */
@@ -74,10 +78,33 @@ final class Lines {
 
     /** Lets a first attempt wait for the ceiling, if there is room. */
     boolean holds(Attempt first, long now) {
-        double room = first.kind == AttemptKind.REPEAT
-                ? roomAt(spare.repeatsPerSecond()) - 2
-                : heldRoom() * (first.arrival.number() > 0 ? MARKED_ROOM : 1);
-        return outlastsHeld(first, now) && held.size() < room && held.add(first);
+        boolean repeat = first.kind == AttemptKind.REPEAT;
+        boolean marked = first.arrival.number() > 0;
+        Overflow overflow = marked ? ofMarked : ofUnmarked;
+        double room = cutBy(overflow, repeat ? roomAt(spare.repeatsPerSecond()) - 2 : heldRoom());
+        if (held.size() < room * (marked ? MARKED_ROOM : 1)) {
+            tookIn(first);
+            return outlastsHeld(first, now) && held.add(first);
+        }
+        if (!repeat && !WaitQueue.isPatient(first.arrival)) {
+            overflow.turnedAway(roomAt(spare.tokenRate()));
+        }
+        return false;
+    }
+
+    private double cutBy(Overflow overflow, double room) {
+        double perSecond = spare.tokenRate();
+        return spare.underCeiling() && overflow.lasts(roomAt(perSecond))
+                ? Math.min(room, 1 + perSecond * BRIEF_NANOS / 1e9)
+                : room;
+    }
+
+    /** A first attempt was sent as it came, or found room. */
+    void tookIn(Attempt first) {
+        if (first.needsToken() || !spare.underCeiling()) {
+            ofMarked.tookIn();
+            ofUnmarked.tookIn();
+        }
     }
 
     double heldRoom() {
@@ -136,9 +163,12 @@ final class Lines {
     }
 
     private Payment pay(Attempt next, boolean mayUseSpare, long now) {
-        // One whose own ceiling has ended must not wait for credit ahead of those who wait for tokens.
-        if (next.needsToken() || (next.kind == AttemptKind.FIRST && spare.underCeiling())) {
+        if (next.needsToken()) {
             return spare.payToken(now);
+        }
+        // One whose own ceiling has ended must not wait for credit ahead of those who wait for tokens.
+        if (next.kind == AttemptKind.FIRST && spare.underCeiling()) {
+            return spare.payLeftOver(now);
         }
         if (!mayUseSpare) {
             return Payment.NONE;

@@ -9,7 +9,7 @@ import java.time.Duration;
 /**
  * Decides, for one class of traffic, whether an attempt is sent, waits or is refused. It decides on arrival, so that a
  * refusal is quick. Those who wait go in this order: closes, other retries, first attempts under the ceiling, and those
- * who wait for their path.
+ * who wait for their path. Of the last, one who is about to expire goes before those under the ceiling.
  */
 final class Scheduler {
     /** After this long a refusal is no quick one, so an attempt that meets one waits instead. */
@@ -97,6 +97,7 @@ final class Scheduler {
         Payment payment =
                 !attempt.needsToken() ? Payment.FIRST_ATTEMPT : othersFirst ? Payment.NONE : spare.payToken(now);
         if (payment != Payment.NONE) {
+            lines.tookIn(attempt);
             attempt.send(Origin.ARRIVAL, payment, now);
         } else if (attempt.path.closed(now)) {
             backlog.queueOrRefuse(attempt, Reason.STALLED, now);
@@ -177,6 +178,7 @@ final class Scheduler {
         pumping = true;
         try {
             boolean noRetries = lines.sendRetries(now);
+            backlog.sendUrgent(now);
             if (lines.sendHeld(noRetries, now)) {
                 backlog.send(noRetries, now);
             }

@@ -31,6 +31,9 @@ public interface Send {
      */
     void answered(long landedAt, boolean replayed);
 
+    /** For one that was {@linkplain #answered answered}, and now makes a second call to the same services. */
+    void callsAgain();
+
     /**
      * It did nothing, because a service beside its path is away. True if it is too late to tell its caller so quickly: the job
      * is then sent again, or {@linkplain Job#timedOut times out}. If false, end it as {@link #postponed}.

@@ -74,6 +74,7 @@ final class SpareAccount {
     private final double ownShare;
     private double share;
     private double credit = Double.NaN;
+    private double forSecondCalls;
     private double overdueShare;
     private double ownRate;
 
@@ -142,6 +143,11 @@ final class SpareAccount {
         return ownRate * Math.max(0, 1 - taken());
     }
 
+    /** The same, exactly and just now. It is far less in a surge, and lags when traffic moves here. */
+    double tokenRate() {
+        return ceiling.rate(EARNED * share, taken());
+    }
+
     /**
      * Counts a first attempt, whether or not it is sent.
      *
@@ -186,9 +192,25 @@ final class SpareAccount {
         credit = Math.max(-mostOverdrawn() - 1, credit() - 1 - EARNED * share);
     }
 
+    /** Second calls have a spare of their own, which first calls cannot use. Beyond it, each costs what its send did. */
+    void chargeSecondCall(Payment ofSend) {
+        if (ofSend == Payment.FIRST_ATTEMPT || ofSend == Payment.TOKEN) {
+            forSecondCalls = Math.min(OVERDRAFT / fleet.servers() + 1, forSecondCalls + EARNED * share);
+        } else if (forSecondCalls >= 1) {
+            forSecondCalls--;
+        } else {
+            take(ofSend, 1);
+        }
+    }
+
     /** Pays for an attempt that answers to the ceiling. */
     Payment payToken(long now) {
         return hasToken(now, 0) ? take(Payment.TOKEN, 1) : Payment.NONE;
+    }
+
+    /** Pays for one whose own ceiling has ended before the other. It comes on top of the new ones, so the spare is charged too. */
+    Payment payLeftOver(long now) {
+        return hasToken(now, 0) ? take(Payment.SLOT, 1) : Payment.NONE;
     }
 
     /**

@@ -122,6 +122,38 @@ class SpareTest {
         assertThat(held).as("this known issue seems cured").anyMatch(caller -> caller.slowestRefusalMillis > 100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000,true,13500", "2000,false,13000", "200,true,13800", "200,false,15000"})
+    void aSurgeThatAStallFindsUnderTheCeilingIsRefusedInTime(int perSecond, boolean marked, int stallsAt) {
+        server.traffic(perSecond, 0, 10_000, caller -> caller.marked = marked);
+        List<Caller> held = server.traffic(2 * perSecond, 12_000, stallsAt, caller -> {
+            caller.marked = marked;
+            caller.returnsMillis = -1;
+        });
+        server.stall(stallsAt, stallsAt + 4_000);
+        server.runUntil(stallsAt + 4_000);
+
+        assertThat(held).allMatch(caller -> caller.slowestRefusalMillis <= 100);
+        assertThat(server.served(stallsAt - 1_000, stallsAt)).isBetween(perSecond, perSecond * 6 / 5);
+    }
+
+    /** The callers of the other shard keep the line for the ceiling from ever being empty. */
+    @Test
+    void whoeverAHiccupTurnsBackUnderTheCeilingIsServedBeforeNewcomers() {
+        server.traffic(2000, 0, 10_000, caller -> caller.marked = false);
+        Consumer<Caller> once = caller -> {
+            caller.marked = false;
+            caller.returnsMillis = -1;
+        };
+        server.traffic(3000, 12_000, 16_000, once);
+        List<Caller> held = server.traffic(1000, 12_000, 16_000, once.andThen(caller -> caller.shard = 1));
+        server.service = shard -> shard == 1 && server.nanos() / (100 * Server.MILLI) == 123 ? Reason.OVERLOADED : null;
+        server.runUntil(19_000);
+
+        assertThat(held).allMatch(caller -> caller.slowestRefusalMillis <= 100);
+        assertThat(server.busiestSecond()).isBetween(2000, 2400);
+    }
+
     @Test
     void closesGoBeforeOtherRetries() {
         server.traffic(2000, 0, 30_000, caller -> {});

@@ -167,6 +167,7 @@ final class Forwarding implements Job {
                 case NONE -> {
                     send.answered(landedAt, Responses.replayed(answer));
                     if (CreditWait.isNeededBy(answer)) {
+                        send.callsAgain();
                         way.credits.await(answer, context, this::credited);
                     } else {
                         done.accept(new Verdict(answer, 0, null));

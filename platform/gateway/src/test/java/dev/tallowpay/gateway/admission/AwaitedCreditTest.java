@@ -3,17 +3,23 @@ package dev.tallowpay.gateway.admission;
 import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.domain.SentCredit;
 import dev.tallowpay.domain.TopUp;
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Top-ups that their operator's shard applies at once, while the shopper's is stalled from second 10 to 14. */
 class AwaitedCreditTest {
@@ -97,6 +103,50 @@ class AwaitedCreditTest {
     @Test
     void onlyTheFirstWaitIsRepeatedWhileAShardStaysDown() {
         assertThat(topUpWhileWaitsAreRefusedFor(8 * SECOND, 2)).isEqualTo(20 * 2 + 4);
+    }
+
+    /** Here it is the operator's shard that stalls, while the checkouts of another earn the spare. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 4, 1})
+    void thoseThatWaitedOutAStallPayForBothTheirCalls(int oneIn) {
+        int perSecond = 2 * PER_SECOND;
+        var calls = new Windows();
+        bench.pricing = (call, done) -> {
+            boolean wait = call.context().flow() == Flow.SETTLEMENT;
+            boolean topUp = !wait && call.shard() == 0;
+            if (topUp && stalled(bench.nanos())) {
+                done.accept(new Reply.Refused(Cause.STALLED));
+            } else {
+                calls.count(bench.nanos());
+                bench.at(bench.nanos() + SECOND / 500, () -> done.accept(topUp ? SENT : ARRIVED));
+            }
+        };
+        for (int i = 0; i < 45 * perSecond; i++) {
+            long key = (i + 1) * 0x9E3779B97F4A7C15L;
+            boolean topUp = i % oneIn == 0;
+            bench.at(i * SECOND / perSecond, () -> {
+                IntStream.range(0, topUp ? 2 : 1).forEach(_ -> organic.count(bench.nanos()));
+                sendPatiently(key, topUp ? 0 : 1);
+            });
+        }
+        bench.runUntil(45 * SECOND + SECOND / 10);
+
+        assertThat(calls.worstOver(organic, perSecond)).isBetween(1.1, 1.2);
+        assertThat(firstReplies.stream()
+                        .filter(reply -> !(reply instanceof Reply.Answer))
+                        .distinct())
+                .isEmpty();
+        assertThat(45 * perSecond - firstReplies.size()).as("still waiting").isZero();
+    }
+
+    private void sendPatiently(long key, int shard) {
+        long now = bench.nanos();
+        var head =
+                new Head(Flow.PAYMENT, shard, key, true, false, key, now, new Deadline(now + 21 * SECOND), 0, 0, null);
+        bench.submit(
+                0,
+                new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, key, 1),
+                verdict -> firstReplies.add(verdict.reply()));
     }
 
     /** Runs for 20 s, with the refusals from second 10. Returns the number of waits that were sent. */

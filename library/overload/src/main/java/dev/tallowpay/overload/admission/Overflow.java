@@ -1,0 +1,26 @@
+package dev.tallowpay.overload.admission;
+
+/**
+ * Tells a bunch from a lasting excess. A long line lets a bunch through. Under an excess it serves nobody more, and everybody in
+ * it has waited too long to be refused if a fault comes.
+ */
+final class Overflow {
+    /** Slots and chance may turn away so many for each that is taken in. First attempts then need the whole line. */
+    private static final double TOLERATED = 0.2;
+
+    /** Those who found the line full, beyond that. */
+    private double excess;
+
+    void turnedAway(double room) {
+        excess = Math.min(2 * room, excess + 1);
+    }
+
+    void tookIn() {
+        excess = Math.max(0, excess - TOLERATED);
+    }
+
+    /** Whether a line with twice that room would have overflowed too. */
+    boolean lasts(double room) {
+        return excess > room;
+    }
+}

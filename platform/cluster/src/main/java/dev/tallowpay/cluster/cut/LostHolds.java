@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.SaleLines.Sale;
 import dev.tallowpay.store.api.v4.RestoreHold;
+import dev.tallowpay.store.format.KnownCommands;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
         }
         Groups groups = new Groups(cluster);
         for (int group : groups.numbers()) {
-            if (groups.format(group) < 5) {
+            if (groups.format(group) < KnownCommands.STOCK_FORMAT) {
                 report.accept(
                         "Held orders that were lost: %s. To bring them back, run this again once every node is upgraded."
                                 .formatted(lost.size()));

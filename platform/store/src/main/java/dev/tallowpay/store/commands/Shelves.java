@@ -12,6 +12,7 @@ import dev.tallowpay.store.api.v4.Offer;
 import dev.tallowpay.store.api.v4.Product;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Units;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.Step;
@@ -55,7 +56,8 @@ public record Shelves(Rows rows, PublishedChanges published, Step step) {
         ProductRecord.Builder record = ProductRecord.newBuilder().setProduct(product);
         if (product.hasStock()) {
             ProductRecord before = get(merchant, product.getSku());
-            boolean anew = before.getCount() == 0 || (step.format() >= 5 && before.getDoubt() == 0);
+            boolean anew =
+                    before.getCount() == 0 || (step.format() >= KnownCommands.STOCK_FORMAT && before.getDoubt() == 0);
             record.setCount(anew ? nextId(merchant) : before.getCount());
             if (before.getDoubt() != 0) {
                 // The merchant cannot see the lost sales either, so they will come off this figure too.

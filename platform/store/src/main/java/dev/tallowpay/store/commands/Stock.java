@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.Reserve;
 import dev.tallowpay.store.api.v4.Reserved;
 import dev.tallowpay.store.api.v4.Supply;
 import dev.tallowpay.store.api.v4.Units;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.Step;
@@ -48,7 +49,8 @@ public record Stock(Shelves shelves, Reservations reservations, Step step) {
             }
             if (record.getProduct().hasStock()) {
                 if (record.getProduct().getStock() < line.getValue()) {
-                    if (step.format() < 5 || supplyOf(merchant, record).getAtMost() < line.getValue()) {
+                    if (step.format() < KnownCommands.STOCK_FORMAT
+                            || supplyOf(merchant, record).getAtMost() < line.getValue()) {
                         return outOfStock(line.getKey());
                     }
                     awaited = line.getKey();

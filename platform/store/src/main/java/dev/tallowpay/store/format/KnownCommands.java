@@ -23,6 +23,9 @@ public final class KnownCommands {
     /** Data of an earlier one is converted before this build serves it. */
     public static final int BASE_FORMAT = 4;
 
+    /** From this one on, a stock begins a new count, buyers wait for reserved units, and lost holds can be restored. */
+    public static final int STOCK_FORMAT = 5;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 5;
 
@@ -93,7 +96,8 @@ public final class KnownCommands {
             RestoreHold 1 2 3
             """;
 
-    public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4, 5, FORMAT_5));
+    public static final KnownCommands OF_THIS_BUILD =
+            new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4, STOCK_FORMAT, FORMAT_5));
 
     private static final int MOST_NUMBERS = 64;
 

@@ -3,7 +3,6 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.control.node.StoreReplica;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.Host;
-import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.Placement;
 import dev.tallowpay.raft.Position;
@@ -31,7 +30,6 @@ import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.WatermarkFile;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
-import dev.tallowpay.store.history.files.FinishedFile;
 import dev.tallowpay.store.parity.ParityFiles;
 import dev.tallowpay.store.parity.ParityKeeper;
 import dev.tallowpay.store.state.StateFiles;
@@ -45,7 +43,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +100,7 @@ public final class Replica implements Role {
     private final StoreConsole console;
     private final ControlledReplica controlled;
     private final ReplicaMetrics metrics;
+    private final Readout readout;
 
     private long ticks;
     private boolean ticked;
@@ -188,17 +186,8 @@ public final class Replica implements Role {
                 () -> StateFiles.live(folder.state()), folder.dir().resolve("parity"), applier::changeFiles);
         parity = new ParityKeeper(parityFiles, applier::damaged);
         repair = new Repair(peers.self(), raft, log, applier, snapshots, parity, delivery, turns::post, loop.nanos());
-        announcer = new Announcer(node, raft, peers, folder, labels::rebuilt, () -> metrics.publish(currentStatus()));
-        scrub = new Scrub(
-                List.of(
-                        new Scrub.Shelf(
-                                applier::files, StateFiles::verify, (_, finding) -> applier.reportDamage(finding)),
-                        new Scrub.Shelf(
-                                parityFiles::files,
-                                FinishedFile::check,
-                                (file, _) -> file.toFile().delete()),
-                        new Scrub.Shelf(log::files, log::verify, (file, _) -> turns.post(() -> log.condemn(file)))),
-                metrics::scrubbed);
+        announcer = new Announcer(node, raft, peers, folder, labels::rebuilt, this::publishStatus);
+        scrub = Scrub.of(applier, parityFiles, log, turns::post, metrics::scrubbed);
         ticker = new Ticker(loop);
         fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker);
         comparison = new Comparison(raft, peers, applier, intake, gate, reports, loop, metrics);
@@ -223,6 +212,19 @@ public final class Replica implements Role {
                 turns::post);
         backup = new ContinuousBackup(shipped, archive, folder, node.metrics());
         retention = new LogRetention(log, raft, applier, snapshots, delivery, shipped);
+        readout = new Readout(
+                peers,
+                ages,
+                backup,
+                log,
+                applier,
+                raft,
+                backlog,
+                snapshots,
+                retention,
+                announcer,
+                comparison,
+                probation);
         var changes = new GroupChanges(intake, gate, floor, comparison, console);
         controlled =
                 new ControlledReplica(raft, peers, applier, intake, probation, ages, retention, changes, turns::handle);
@@ -371,8 +373,12 @@ public final class Replica implements Role {
             }
             announcer.noteProblem();
             metrics.historyLost(probation.lostHistory());
-            metrics.publish(currentStatus());
+            publishStatus();
         }
+    }
+
+    private void publishStatus() {
+        metrics.publish(readout.summary());
     }
 
     private void restored(Position position, Lineage lineage) {
@@ -383,48 +389,14 @@ public final class Replica implements Role {
         metrics.snapshotInstalled();
     }
 
-    /** Only once the replica has rejoined, has its vote and takes entries is it safe to restart another of its shard. */
     @Override
     public boolean ready() {
-        return raft.holdsVote()
-                && !applier.progress().isOfEarlierFormat()
-                && !snapshots.behindTheLog()
-                && !applier.damaged()
-                && !log.holdsDamage();
+        return readout.ready();
     }
 
     @Override
     public Map<String, Object> status() {
-        Map<String, Object> facts = currentStatus().toMap();
-        facts.putAll(applier.status());
-        comparison.addTo(facts);
-        probation.addTo(facts);
-        if (backup.lag().compareTo(ContinuousBackup.USUAL_LAG) > 0) {
-            facts.put("backup_behind_s", backup.lag().toSeconds());
-        }
-        if (ages.hasGoneBack()) {
-            facts.put("old_disk", true);
-        }
-        return facts;
-    }
-
-    private ReplicaStatus currentStatus() {
-        Applier.Progress progress = applier.progress();
-        long applied = progress.applied().index();
-        return new ReplicaStatus(
-                raft.state(),
-                raft.term(),
-                raft.commitIndex(),
-                applied,
-                Math.max(0, raft.groupCommitIndex() - applied),
-                backlog.requests(),
-                log.bytes(),
-                retention.diskFailing(),
-                snapshots.fetching(),
-                applier.damaged(),
-                raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
-                announcer.problem(),
-                SeatStatus.of(raft, peers));
+        return readout.status();
     }
 
     @Override

@@ -1,6 +1,10 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.raft.snapshot.FileCheck;
+import dev.tallowpay.store.history.files.FinishedFile;
+import dev.tallowpay.store.parity.ParityFiles;
+import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -8,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
@@ -36,6 +41,20 @@ final class Scrub implements AutoCloseable {
 
     Scrub(List<Shelf> shelves, LongConsumer checked) {
         thread = Thread.ofPlatform().name("scrub").daemon().start(() -> run(shelves, checked));
+    }
+
+    /** Of all that a replica stores. */
+    static Scrub of(Applier applier, ParityFiles parityFiles, FileLog log, Executor loop, LongConsumer checked) {
+        return new Scrub(
+                List.of(
+                        new Scrub.Shelf(
+                                applier::files, StateFiles::verify, (_, finding) -> applier.reportDamage(finding)),
+                        new Scrub.Shelf(
+                                parityFiles::files,
+                                FinishedFile::check,
+                                (file, _) -> file.toFile().delete()),
+                        new Scrub.Shelf(log::files, log::verify, (file, _) -> loop.execute(() -> log.condemn(file)))),
+                checked);
     }
 
     private static void run(List<Shelf> shelves, LongConsumer checked) {

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.state;
 
-import dev.tallowpay.files.Folders;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.GroupRecord;
@@ -10,18 +9,14 @@ import dev.tallowpay.store.cold.Fetchers;
 import dev.tallowpay.store.cold.Lane;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.commands.Parts;
-import dev.tallowpay.store.digest.Scans;
 import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.history.History;
-import dev.tallowpay.store.history.HistoryFiles;
 import dev.tallowpay.store.history.SectionSource;
 import dev.tallowpay.store.moves.ShardId;
-import dev.tallowpay.store.rows.Warmup;
 import dev.tallowpay.store.table.Database;
 import dev.tallowpay.store.table.FileAccess;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.StorageException;
-import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -32,16 +27,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine on RocksDB and a {@link History}. Any method throws {@link StorageException} if stored data is damaged. */
@@ -49,20 +41,6 @@ public final class RocksStateMachine implements StateMachine {
     private static final System.Logger LOG = System.getLogger(RocksStateMachine.class.getName());
 
     public static final MemoryBudget SMALL = MemoryBudget.forHeap(32 << 20);
-
-    /** Everything that a restore replaces. */
-    private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, Warmup warmup, Scans scans)
-            implements AutoCloseable {
-        @Override
-        public void close() {
-            warmup.close();
-            flusher.close();
-            scans.close();
-            shard.close();
-            memory.close();
-            database.close();
-        }
-    }
 
     private final StateFolder folder;
     private final ShardId id;
@@ -75,7 +53,7 @@ public final class RocksStateMachine implements StateMachine {
     /** Closing shared memory interrupts a thread that is reading it, and its next read of a file would close that file. */
     private final ReadWriteLock asking = new ReentrantReadWriteLock();
 
-    private volatile @Nullable Opened opened;
+    private volatile @Nullable OpenState opened;
     private long appliedAtNanos = System.nanoTime();
 
     /** It is not yet open. */
@@ -149,7 +127,7 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public void beginScan() {
-        Opened now = opened();
+        OpenState now = opened();
         Path checkpoint = folder.scans().resolve(Long.toString(appliedIndex()));
         now.flusher()
                 .flushAndThen(() -> ContentsScan.hold(id, now.database(), StateFiles.live(folder.root()), checkpoint))
@@ -189,7 +167,7 @@ public final class RocksStateMachine implements StateMachine {
     private <T> T ifOpen(Function<Shard, T> question, T otherwise) {
         asking.readLock().lock();
         try {
-            Opened now = opened;
+            OpenState now = opened;
             return now == null ? otherwise : question.apply(now.shard());
         } finally {
             asking.readLock().unlock();
@@ -293,11 +271,7 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public List<Path> files() {
-        // A flush deletes the open segment's old files before this thread hears that it has ended.
-        List<Path> history =
-                opened().flusher().isFlushing() ? storage().history().files() : historyFiles();
-        return Stream.concat(opened().database().files().stream(), history.stream())
-                .toList();
+        return opened().files();
     }
 
     @Override
@@ -312,35 +286,12 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public long checkpoint(Path target) throws IOException {
-        opened().flusher().flushAll();
-        opened().database().checkpoint(target);
-        for (Path file : historyFiles()) {
-            Files.createLink(target.resolve(file.getFileName()), file);
-        }
-        Folders.sync(target);
-        return appliedIndex();
+        return opened().checkpoint(target);
     }
 
     @Override
     public Optional<CompletableFuture<Path>> beginCheckpoint(Path target) {
-        Database database = opened().database();
-        return opened().flusher().flushAndThen(() -> linkFlushed(database, target));
-    }
-
-    /** Between two flushes. */
-    private Path linkFlushed(Database database, Path target) throws IOException {
-        database.checkpoint(target);
-        GroupRecord flushed =
-                GroupRecord.parseFrom(Objects.requireNonNullElse(database.get(StorageKeys.SHARD), new byte[0]));
-        Path live = StateFiles.live(folder.root());
-        Set<String> names = HistoryFiles.namesOfSave(live, flushed.getHistory());
-        names.addAll(flushed.getOpenPartsList());
-        names.addAll(flushed.getSealedPartsList());
-        for (String name : names) {
-            Files.createLink(target.resolve(name), live.resolve(name));
-        }
-        Folders.sync(target);
-        return target;
+        return opened().beginCheckpoint(target);
     }
 
     @Override
@@ -369,7 +320,7 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public void abandon() {
-        Opened last = opened;
+        OpenState last = opened;
         asking.writeLock().lock();
         try {
             opened = null;
@@ -401,36 +352,8 @@ public final class RocksStateMachine implements StateMachine {
         }
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
-    private Opened openAt(Path files, Database database) throws IOException {
-        Arena memory = Arena.ofShared();
-        Storage storage = null;
-        try {
-            storage = Storage.open(files, database, id, budget, memory, histories);
-            Shard shard = new Shard(id, storage);
-            Warmup warmup =
-                    new Warmup(database, storage.rows(), storage.record().getRowHashes());
-            return new Opened(
-                    database,
-                    memory,
-                    shard,
-                    new Flusher(database, budget.bufferBytes(), shard, warmup::close),
-                    warmup,
-                    new Scans());
-        } catch (IOException | StorageException e) {
-            if (storage != null) {
-                storage.history().close();
-            }
-            memory.close();
-            database.close();
-            throw new IOException("cannot use " + files + ": " + e.getMessage(), e);
-        }
-    }
-
-    /** As of the last flush, with the open segment's. */
-    private List<Path> historyFiles() {
-        Stream<Path> open = opened().flusher().durableParts().stream().map(StateFiles.live(folder.root())::resolve);
-        return Stream.concat(storage().history().files().stream(), open).toList();
+    private OpenState openAt(Path files, Database database) throws IOException {
+        return OpenState.of(files, database, id, budget, histories);
     }
 
     private Storage storage() {
@@ -442,7 +365,7 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     /** A call into a closed RocksDB would crash the process. */
-    private Opened opened() {
+    private OpenState opened() {
         if (opened == null) {
             throw new IllegalStateException("the state machine is closed");
         }

@@ -15,9 +15,7 @@ import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Callers;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Flow;
-import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
-import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Recollections;
 import dev.tallowpay.rpc.Reply;
@@ -26,18 +24,17 @@ import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Standing;
-import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.Converter;
+import dev.tallowpay.store.ForwardingNode;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.archive.SegmentArchive;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,7 +59,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A real replica on real sockets and files. Tests call its handler directly, leader or not, and can cut it off. */
-final class TestReplica implements Node {
+final class TestReplica extends ForwardingNode {
     /** So small that a few writes outgrow the log that is kept. */
     private static final int SEGMENT_BYTES = 1 << 10;
 
@@ -106,11 +103,23 @@ final class TestReplica implements Node {
             Path dataDir,
             Duration patience,
             Clock electionClock) {
+        this(
+                RpcNode.start(
+                        new RpcSettings(self, roster, new byte[32], null, 0.15, Duration.ZERO),
+                        new CoordinatedPolicy(),
+                        WorkObserver.NONE),
+                group,
+                control,
+                dataDir,
+                patience,
+                electionClock);
+    }
+
+    private TestReplica(
+            RpcNode node, GroupView group, TestControl control, Path dataDir, Duration patience, Clock electionClock) {
+        super(node);
+        this.node = node;
         this.group = group;
-        node = RpcNode.start(
-                new RpcSettings(self, roster, new byte[32], null, 0.15, Duration.ZERO),
-                new CoordinatedPolicy(),
-                WorkObserver.NONE);
         role = onLoop(() -> start(dataDir, patience, electionClock));
         instruct(replica -> loop().every(Duration.ofMillis(10), () -> control.hear(replica)));
     }
@@ -323,35 +332,5 @@ final class TestReplica implements Node {
     @Override
     public WorkObserver observer() {
         return observer;
-    }
-
-    @Override
-    public Peer self() {
-        return node.self();
-    }
-
-    @Override
-    public Roster roster() {
-        return node.roster();
-    }
-
-    @Override
-    public void onRoster(Consumer<Roster> listener) {
-        node.onRoster(listener);
-    }
-
-    @Override
-    public Loop loop() {
-        return node.loop();
-    }
-
-    @Override
-    public Service dependency(Tier tier) {
-        return node.dependency(tier);
-    }
-
-    @Override
-    public PrometheusRegistry metrics() {
-        return node.metrics();
     }
 }

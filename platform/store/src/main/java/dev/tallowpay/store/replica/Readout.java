@@ -1,0 +1,65 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Obstacle;
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.log.FileLog;
+import dev.tallowpay.store.backup.ContinuousBackup;
+import java.util.Map;
+import java.util.Optional;
+
+/** Gathers from a replica's parts what its probes, status and metrics say. Use it on the loop. */
+record Readout(
+        Peers peers,
+        DiskAges ages,
+        ContinuousBackup backup,
+        FileLog log,
+        Applier applier,
+        Raft raft,
+        Backlog backlog,
+        Snapshots snapshots,
+        LogRetention retention,
+        Announcer announcer,
+        Comparison comparison,
+        Probation probation) {
+    /** Only once the replica has rejoined, has its vote and takes entries is it safe to restart another of its shard. */
+    boolean ready() {
+        return raft.holdsVote()
+                && !applier.progress().isOfEarlierFormat()
+                && !snapshots.behindTheLog()
+                && !applier.damaged()
+                && !log.holdsDamage();
+    }
+
+    Map<String, Object> status() {
+        Map<String, Object> facts = summary().toMap();
+        facts.putAll(applier.status());
+        comparison.addTo(facts);
+        probation.addTo(facts);
+        if (backup.lag().compareTo(ContinuousBackup.USUAL_LAG) > 0) {
+            facts.put("backup_behind_s", backup.lag().toSeconds());
+        }
+        if (ages.hasGoneBack()) {
+            facts.put("old_disk", true);
+        }
+        return facts;
+    }
+
+    ReplicaStatus summary() {
+        Applier.Progress progress = applier.progress();
+        long applied = progress.applied().index();
+        return new ReplicaStatus(
+                raft.state(),
+                raft.term(),
+                raft.commitIndex(),
+                applied,
+                Math.max(0, raft.groupCommitIndex() - applied),
+                backlog.requests(),
+                log.bytes(),
+                retention.diskFailing(),
+                snapshots.fetching(),
+                applier.damaged(),
+                raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
+                announcer.problem(),
+                SeatStatus.of(raft, peers));
+    }
+}

@@ -2,7 +2,6 @@ package dev.tallowpay.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.rpc.Loop;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,6 +10,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -30,6 +30,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -42,17 +44,19 @@ final class AdminPort extends ChannelInitializer<Channel> {
 
     private final PrometheusRegistry registry;
     private final Health health;
-    private int connections;
+
+    /** Oldest first. A prober asks at once, so the oldest is the one to give way. */
+    private final SequencedSet<Channel> connections = new LinkedHashSet<>();
 
     private AdminPort(PrometheusRegistry registry, Health health) {
         this.registry = registry;
         this.health = health;
     }
 
-    static InetSocketAddress open(Loop loop, PrometheusRegistry registry, Health health, InetSocketAddress address)
+    static InetSocketAddress open(EventLoop loop, PrometheusRegistry registry, Health health, InetSocketAddress address)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(loop.netty())
+                .group(loop)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new AdminPort(registry, health))
@@ -66,14 +70,13 @@ final class AdminPort extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
-        if (connections >= MAX_CONNECTIONS) {
-            channel.close();
-            return;
+        if (connections.size() == MAX_CONNECTIONS) {
+            connections.removeFirst().close();
         }
-        connections++;
+        connections.add(channel);
         var timeout = channel.eventLoop().schedule(() -> channel.close(), CONNECTION_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(closed -> {
-            connections--;
+            connections.remove(channel);
             timeout.cancel(false);
         });
         channel.pipeline().addLast(new HttpServerCodec(), new Exchange());

@@ -73,7 +73,7 @@ public final class Health {
         port.onCommand(words -> words.getFirst().equals("status")
                 ? CompletableFuture.completedFuture(JsonLine.of(status()))
                 : console.answer(words));
-        return AdminPort.open(port.loop(), metrics, this, admin);
+        return AdminPort.open(port.loop().netty(), metrics, this, admin);
     }
 
     /** Off the loop, and one at a time, since the files may be on a disk that hangs. */

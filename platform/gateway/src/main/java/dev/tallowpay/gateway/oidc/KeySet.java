@@ -46,6 +46,7 @@ final class KeySet {
     // Only the following thread uses these.
     private long confirmedAt;
     private @Nullable Standing logged;
+    private List<Integer> passedOver = List.of();
 
     // Guarded by this.
     private boolean wanted = true;
@@ -107,12 +108,19 @@ final class KeySet {
         long startedAt = clock.nanos();
         try {
             String json = source.fetch();
-            List<SigningKey> keys = replacing(known, SigningKey.parseSet(json));
+            SigningKey.Parsed set = SigningKey.parseSet(json);
+            List<SigningKey> keys = replacing(known, set.keys());
             confirmedAt = startedAt;
             last = new Fetch(startedAt, clock.nanos() - startedAt, false, keys);
             source.save(json);
-            if (logged != Standing.CURRENT || !keys.equals(known)) {
-                log(Standing.CURRENT, source.url() + " has " + keys.size() + " keys for RS256 or ES256");
+            if (logged != Standing.CURRENT
+                    || !keys.equals(known)
+                    || !set.passedOver().equals(passedOver)) {
+                passedOver = set.passedOver();
+                String others = passedOver.isEmpty()
+                        ? ""
+                        : "; those in places " + passedOver + " are revoked, malformed, too short or for another use";
+                log(Standing.CURRENT, source.url() + " has " + keys.size() + " keys for RS256 or ES256" + others);
             }
         } catch (IOException | UncheckedIOException | ParseException e) {
             long now = clock.nanos();

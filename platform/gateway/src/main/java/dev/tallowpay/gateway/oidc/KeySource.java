@@ -60,7 +60,7 @@ final class KeySource implements AutoCloseable {
             saved = Files.readString(copy);
             Instant fetchedAt = Files.getLastModifiedTime(copy).toInstant();
             return new Copy(
-                    SigningKey.parseSet(saved),
+                    SigningKey.parseSet(saved).keys(),
                     Duration.between(fetchedAt, wallClock.instant()).abs());
         } catch (IOException | ParseException absentOrDamaged) {
             LOG.log(Level.DEBUG, "no earlier keys in {0}: {1}", copy, absentOrDamaged);

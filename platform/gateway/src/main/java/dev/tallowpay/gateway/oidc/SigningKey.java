@@ -18,12 +18,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One public key of a provider. Its type decides its algorithm, so a token has no say in how it is verified. */
 final class SigningKey {
     /** RFC 7518, 3.3. */
     private static final int MIN_RSA_BITS = 2_048;
+
+    /** RFC 7517, 4, says to ignore what is not understood, but the parser has its own rules for further members. */
+    private static final Set<String> PARSED_MEMBERS = Set.of("kty", "kid", "use", "alg", "n", "e", "crv", "x", "y");
+
+    /** @param passedOver the places of the other keys in the set, from 1 */
+    record Parsed(List<SigningKey> keys, List<Integer> passedOver) {}
 
     private final @Nullable String id;
     private final String thumbprint;
@@ -39,19 +46,22 @@ final class SigningKey {
     }
 
     /** The keys of a JWK Set that can verify RS256 or ES256. RFC 7517, 5, says to pass over the others. */
-    static List<SigningKey> parseSet(String json) throws ParseException {
+    static Parsed parseSet(String json) throws ParseException {
         List<Object> members = JSONObjectUtils.getJSONArray(parseObject(json), "keys");
         if (members == null) {
             throw new ParseException("it has no member \"keys\"", 0);
         }
         List<SigningKey> keys = new ArrayList<>();
-        for (Object member : members) {
-            SigningKey key = member instanceof Map<?, ?> fields ? usable(fields) : null;
+        List<Integer> passedOver = new ArrayList<>();
+        for (int i = 0; i < members.size(); i++) {
+            SigningKey key = members.get(i) instanceof Map<?, ?> fields ? usable(fields) : null;
             if (key != null) {
                 keys.add(key);
+            } else {
+                passedOver.add(i + 1);
             }
         }
-        return keys;
+        return new Parsed(keys, passedOver);
     }
 
     private static Map<String, Object> parseObject(String json) throws ParseException {
@@ -62,12 +72,13 @@ final class SigningKey {
     @SuppressWarnings("unchecked") // The names in a JSON object are strings.
     private static @Nullable SigningKey usable(Map<?, ?> fields) {
         try {
-            // The parser refuses operations that it does not know, which RFC 7517, 4.3, allows.
-            Map<String, Object> others = new HashMap<>((Map<String, Object>) fields);
-            if (!allowVerifying(others.remove("key_ops"))) {
+            if (!allowVerifying(fields.get("key_ops")) || isRevocation(fields.get("revoked"))) {
                 return null;
             }
-            JWK jwk = JWK.parse(others);
+
+            Map<String, Object> parsed = new HashMap<>((Map<String, Object>) fields);
+            parsed.keySet().retainAll(PARSED_MEMBERS);
+            JWK jwk = JWK.parse(parsed);
             SigningKey key = switch (jwk) {
                 case RSAKey rsa
                 when rsa.toRSAPublicKey().getModulus().bitLength() >= MIN_RSA_BITS ->
@@ -91,6 +102,10 @@ final class SigningKey {
     private static boolean allowVerifying(@Nullable Object operations) {
         return operations == null
                 || (operations instanceof List<?> listed && (listed.isEmpty() || listed.contains("verify")));
+    }
+
+    private static boolean isRevocation(@Nullable Object revoked) {
+        return revoked != null && !revoked.equals(false);
     }
 
     boolean isFor(JWSAlgorithm wanted) {

@@ -224,6 +224,23 @@ class SignInTest {
         assertThat(send(provider.token(EC, "ann")).status()).isEqualTo(status);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "exp": "2099-01-01T00:00:00Z" | 201
+            "iat": "1700000000"           | 201
+            "x5c": ["?"]                  | 201
+            "revoked": false              | 201
+            "revoked": true               | 401
+            "revoked": "2020-01-01"       | 401
+            "revoked": {"revoked_at": 1}  | 401
+            """)
+    void ofAKeysFurtherMembersOnlyARevocationCounts(String member, int status) throws Exception {
+        provider.body = provider.body.replace("\"kty\"", member + ", \"kty\"");
+        start();
+
+        assertThat(send(provider.token(EC, "ann")).status()).isEqualTo(status);
+    }
+
     @Test
     void everyKeyOfASharedKidIsTriedAndKeysOfAnotherTypeTakeNoTurn() throws Exception {
         provider.publish(ec("ec"), ec("ec"), ec("ec"), ec("ec"), EC, RSA);

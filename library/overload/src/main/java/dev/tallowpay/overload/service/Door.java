@@ -8,6 +8,8 @@ import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.InferredDelayLimit;
 import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.overload.admission.Reason;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a call must pass before its handler starts: the deadline, the queue's bound, the retry budget, and a gate
@@ -37,6 +39,18 @@ public final class Door {
         this.handlers = Gate.ofUnknownSpeed(
                 new InferredDelayLimit(PeerLimit.QUEUE_TARGET, clock), clock, PeerLimit.STALL_EVIDENCE);
         this.counts = new Counts(meters, "server", name, handlers);
+    }
+
+    /** As {@link Request#of}, but an observer takes a call with a malformed field for one without fields. */
+    public Request read(Function<String, @Nullable String> fields, long arrivedAt) {
+        try {
+            return Request.of(fields, arrivedAt);
+        } catch (IllegalArgumentException malformed) {
+            if (!position.observing()) {
+                throw malformed;
+            }
+            return Request.of(name -> null, arrivedAt);
+        }
     }
 
     /**

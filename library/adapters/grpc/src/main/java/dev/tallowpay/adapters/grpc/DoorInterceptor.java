@@ -53,19 +53,19 @@ final class DoorInterceptor implements ServerInterceptor {
 
     private <Q, A> ServerCall.Listener<Q> guard(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next, QueueTimer timer) {
+        Door door =
+                doors.get(call.getMethodDescriptor(), name -> new Door(position, WakefulClock.SHARED, meters, name));
         Request request;
         try {
-            request = read(headers, timer);
+            request = read(door, headers, timer);
         } catch (IllegalArgumentException malformed) {
             call.close(Status.INVALID_ARGUMENT.withDescription(malformed.getMessage()), new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        Door door =
-                doors.get(call.getMethodDescriptor(), name -> new Door(position, WakefulClock.SHARED, meters, name));
         return new GuardedServerCall<>(call, door, request, timer).start(next, headers);
     }
 
-    private static Request read(Metadata headers, QueueTimer timer) {
+    private static Request read(Door door, Metadata headers, QueueTimer timer) {
         long arrivedAt = timer.arrivedAt();
         io.grpc.Deadline inContext = Context.current().getDeadline();
         // A context that an interceptor forked, to let its handler finish, still has the timer.
@@ -75,6 +75,6 @@ final class DoorInterceptor implements ServerInterceptor {
                 : deadline.timeRemaining(TimeUnit.NANOSECONDS) + (System.nanoTime() - arrivedAt);
         // gRPC counts its own retries, so a call that it does not mark proves nothing: the caller may be looping.
         int number = Wire.get(headers, Wire.PREVIOUS_ATTEMPTS) == null ? 0 : 2;
-        return Request.of(name -> Wire.get(headers, name), arrivedAt).within(budgetNanos, number);
+        return door.read(name -> Wire.get(headers, name), arrivedAt).within(budgetNanos, number);
     }
 }

@@ -301,6 +301,13 @@ class GrpcGuardTest {
     }
 
     @Test
+    void aGuardThatOnlyObservesLetsMalformedMetadataIn() throws IOException {
+        String server = serve(Position.EDGE.observeOnly(), (question, reply) -> answer(reply, "served"));
+
+        assertThat(ask(sending(server, Fields.ATTEMPT, "soon"))).isEqualTo("served");
+    }
+
+    @Test
     void aHandlersOwnPushbackStandsAlsoFromBehindTheEdge() throws IOException {
         ServerCalls.UnaryMethod<String, String> forbidding = (question, reply) -> {
             handled.incrementAndGet();

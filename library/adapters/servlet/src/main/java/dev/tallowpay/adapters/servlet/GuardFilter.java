@@ -66,7 +66,7 @@ public final class GuardFilter implements Filter {
             throws IOException, ServletException {
         Request arrival;
         try {
-            arrival = Request.of(request::getHeader, Clock.SYSTEM.nanos());
+            arrival = door.read(request::getHeader, Clock.SYSTEM.nanos());
         } catch (IllegalArgumentException malformed) {
             response.sendError(HttpServletResponse.SC_BAD_REQUEST, malformed.getMessage());
             return;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.client.Messages.KeyState;
 import dev.tallowpay.client.Messages.Problem;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * an attempt that this library never saw.
  */
 public final class Write<T> extends Call<T> {
-    private static final int KEY_REUSED = 422;
+    /** What a replay gets only if another request applied its key: this one differs, or could never have been applied. */
+    private static final Set<String> OF_ANOTHER_REQUEST =
+            Set.of("key_reused", "invalid_field", "forbidden", "body_too_large");
 
     Write(Gateways gateways, Request<T> request) {
         super(gateways, request);
@@ -74,7 +77,7 @@ public final class Write<T> extends Call<T> {
         return cancelling(
                 sent,
                 sent.thenApply(replay -> replay.problem()
-                        .filter(problem -> problem.status() != KEY_REUSED)
+                        .filter(problem -> !OF_ANOTHER_REQUEST.contains(problem.code()))
                         .map(problem -> Result.<T>failed(Outcome.UNKNOWN, problem))
                         .orElse(replay)));
     }

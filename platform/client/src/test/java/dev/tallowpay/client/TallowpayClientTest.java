@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TallowpayClientTest {
     private static final Basket BASKET = new Basket("m1", List.of(new Item("a", 2)));
@@ -31,6 +33,8 @@ class TallowpayClientTest {
     private static final String PAID =
             answer(201, "{\"order_id\":\"o\",\"total\":2598,\"request_id\":\"r\",\"new\":1}", "Outcome: applied");
     private static final String STALLED = "{\"status\":503,\"code\":\"stalled\",\"detail\":\"\"}";
+    private static final String CLOSED_TOO_LATE =
+            answer(200, "{\"state\":\"applied\",\"request_id\":\"r\"}", "Outcome: applied");
     private static final String REFUSED = answer(503, STALLED, "Outcome: refused", "Retry-After-Ms: 1");
 
     /** Starts at the first gateway, and after silence waits for the given time. */
@@ -430,12 +434,33 @@ class TallowpayClientTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "422, key_reused, REFUSED",
+        "400, invalid_field, REFUSED",
+        "403, forbidden, REFUSED",
+        "400, invalid_header, UNKNOWN",
+        "401, expired_token, UNKNOWN"
+    })
+    void closingAWriteThatCannotHaveAppliedItsKeyIsRefused(int status, String code, Outcome outcome) throws Exception {
+        String replay = answer(
+                status,
+                "{\"status\":%d,\"code\":\"%s\",\"detail\":\"no\"}".formatted(status, code),
+                "Outcome: refused");
+        try (ScriptedGateway gateway = new ScriptedGateway(CLOSED_TOO_LATE, replay)) {
+            Result<Receipt> result = impatient(gateway).checkout(BASKET, 2598).close();
+
+            assertThat(result.problem().orElseThrow().code()).isEqualTo(code);
+            assertThat(result.outcome()).isEqualTo(outcome);
+        }
+    }
+
     @Test
     void closingGivesTheFateOfAWrite() throws Exception {
-        String tooLate = answer(200, "{\"state\":\"applied\",\"request_id\":\"r\"}", "Outcome: applied");
         String inTime = answer(200, "{\"state\":\"not_applied\",\"request_id\":null}", "Outcome: applied");
         String proxy = answer(502, "<html>Bad Gateway</html>");
-        try (ScriptedGateway gateway = new ScriptedGateway(proxy, REFUSED, tooLate, REFUSED, tooLate, PAID, inTime)) {
+        try (ScriptedGateway gateway =
+                new ScriptedGateway(proxy, REFUSED, CLOSED_TOO_LATE, REFUSED, CLOSED_TOO_LATE, PAID, inTime)) {
             Write<Receipt> payment = impatient(gateway).checkout(BASKET, 2598).withKey("a/b");
 
             assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);

@@ -211,3 +211,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, certificate: gateway, host: a}
             exp_annotations: {summary: "Host a cannot use its new gateway certificate; 'tallowpay status' says why."}
+
+  - name: gateways that are all down count no failed payment, and still page
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tallowpay", tier="gateway", instance="a"}', values: 0x80}
+      - {series: 'up{job="tallowpay", tier="gateway", instance="b"}', values: 1x20 0x5 1x12 0x40}
+      - {series: 'up{job="tallowpay", tier="ledger", instance="c"}', values: 1x80}
+      - {series: 'tallowpay_node_ready{tier="gateway", instance="b"}', values: 1x20 stale _x5 1x12 stale}
+      - {series: 'tallowpay_node_ready{tier="ledger", instance="c"}', values: 1x80}
+    alert_rule_test:
+      - {alertname: NoGateway, eval_time: 130s, exp_alerts: []}
+      - alertname: NoGateway
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No gateway is ready.}
+
+  - name: a lost vote is reported in a group of any size
+    interval: 1m
+    input_series:
+      - {series: 'tallowpay_store_leader{group="0"}', values: 1x10}
+      - {series: 'tallowpay_store_seats{group="0"}', values: 1x10}
+      - {series: 'tallowpay_store_voters{group="0"}', values: 1x10}
+      - {series: 'tallowpay_store_leader{group="1"}', values: 1x10}
+      - {series: 'tallowpay_store_seats{group="1"}', values: 3x10}
+      - {series: 'tallowpay_store_voters{group="1"}', values: 2x10}
+      - {series: 'tallowpay_store_leader{group="2"}', values: 1x10}
+      - {series: 'tallowpay_store_seats{group="2"}', values: 5x10}
+      - {series: 'tallowpay_store_voters{group="2"}', values: 4x10}
+      - {series: 'tallowpay_store_leader{group="3"}', values: 1x10}
+      - {series: 'tallowpay_store_seats{group="3"}', values: 5x10}
+      - {series: 'tallowpay_store_voters{group="3"}', values: 5x10}
+    alert_rule_test:
+      - alertname: ReplicaVotedOut
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket, group: "1"}
+            exp_annotations: {summary: Store group 1 has only 2 voters.}
+          - exp_labels: {severity: ticket, group: "2"}
+            exp_annotations: {summary: Store group 2 has only 4 voters.}

@@ -22,6 +22,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of payment attempts are refused or unknown."
+      # Only gateways count payments, so PaymentsFailing is silent without them.
+      - alert: NoGateway
+        expr: count(up{job="tallowpay"}) unless sum(tallowpay_node_ready{tier="gateway"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway is ready."
       - alert: ShardWithoutLeader
         expr: max by (group) (up{job="tallowpay", tier="store"}) unless on (group) (tallowpay_store_leader == 1)
         for: 30s
@@ -140,11 +147,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up with its group."
       - alert: ReplicaVotedOut
-        expr: min by (group) (tallowpay_store_voters and tallowpay_store_leader == 1) < 3
+        expr: min by (group) (tallowpay_store_voters < tallowpay_store_seats and tallowpay_store_leader == 1)
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Store group {{ $labels.group }} has only two voters."
+          summary: "Store group {{ $labels.group }} has only {{ $value }} voters."
       - alert: LeaderFlapping
         expr: max by (group) (changes(tallowpay_store_term[10m])) > 5
         for: 1m

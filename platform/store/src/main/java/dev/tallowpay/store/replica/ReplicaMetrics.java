@@ -37,6 +37,10 @@ final class ReplicaMetrics {
                 "voters",
                 "The replicas of the shard that have a vote. With 2, it survives no further failure.",
                 now -> now.seat().voters().size());
+        gauge(
+                "seats",
+                "The voters that the shard should have.",
+                now -> now.seat().seats());
         gauge("term", "The Raft term. It rises with each election.", ReplicaStatus::term);
         gauge("commit_index", "The last entry here that is known to be committed.", ReplicaStatus::commit);
         gauge("applied_index", "The last entry applied to the state.", ReplicaStatus::applied);

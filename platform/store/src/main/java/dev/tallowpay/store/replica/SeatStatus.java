@@ -9,10 +9,11 @@ import java.util.Map;
 /**
  * What an operator sees of a replica's place in its group.
  *
+ * @param seats how many voters the group should have
  * @param voters as far as this replica knows
  * @param awaits the nodes without which it cannot go on
  */
-record SeatStatus(int generation, Hold hold, List<String> voters, List<String> awaits) {
+record SeatStatus(int generation, Hold hold, int seats, List<String> voters, List<String> awaits) {
     enum Hold {
         /** It is catching up, or has no vote, or its predecessor still has one. */
         JOINING,
@@ -21,7 +22,7 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
         RETIRED
     }
 
-    static final SeatStatus UNKNOWN = new SeatStatus(0, Hold.JOINING, List.of(), List.of());
+    static final SeatStatus UNKNOWN = new SeatStatus(0, Hold.JOINING, 0, List.of(), List.of());
 
     static SeatStatus of(Raft raft, Peers peers) {
         Hold hold = raft.membership().fences(peers.self(), peers.placement())
@@ -30,6 +31,7 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
         return new SeatStatus(
                 SeatPlacement.generation(peers.self()),
                 hold,
+                peers.placement().size(),
                 peers.names(raft.membership().voters()).stream().sorted().toList(),
                 peers.names(raft.awaited()));
     }

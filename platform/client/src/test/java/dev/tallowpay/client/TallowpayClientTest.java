@@ -445,7 +445,7 @@ class TallowpayClientTest {
     void closingAWriteThatCannotHaveAppliedItsKeyIsRefused(int status, String code, Outcome outcome) throws Exception {
         String replay = answer(
                 status,
-                "{\"status\":%d,\"code\":\"%s\",\"detail\":\"no\"}".formatted(status, code),
+                "{\"status\":%s,\"code\":\"%s\",\"detail\":\"no\"}".formatted(status, code),
                 "Outcome: refused");
         try (ScriptedGateway gateway = new ScriptedGateway(CLOSED_TOO_LATE, replay)) {
             Result<Receipt> result = impatient(gateway).checkout(BASKET, 2598).close();

@@ -218,7 +218,9 @@ final class Attempts<T> {
         boolean again =
                 intention().answered(outcome, hintMillis, answer.headers().get("Retry-Ticket"), now);
         if (!again) {
-            gateways.connections.home().failed(intention().gateway(), identity(), problem.code());
+            // A proxy reports a gateway that it cannot reach with a page of its own.
+            String code = problem.equals(unreadable) && answer.status() >= 500 ? "unavailable" : problem.code();
+            gateways.connections.home().failed(intention().gateway(), identity(), code);
         }
         next(again);
     }

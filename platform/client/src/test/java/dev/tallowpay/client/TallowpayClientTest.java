@@ -329,6 +329,19 @@ class TallowpayClientTest {
     }
 
     @Test
+    void afterTwoErrorPagesOfAProxyAnotherGatewayIsTried() throws Exception {
+        String page = answer(503, "<html>Connection refused</html>");
+        try (ScriptedGateway dead = new ScriptedGateway(page, page, page);
+                ScriptedGateway other = new ScriptedGateway(PAID)) {
+            TallowpayClient client = client(Duration.ZERO, dead.url(), other.url());
+
+            assertThat(client.checkout(BASKET, 2598).send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(client.checkout(BASKET, 2598).send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(client.checkout(BASKET, 2598).send().outcome()).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    @Test
     void byDefaultACallIsSentOnceWithItsWholePatience() throws Exception {
         try (ScriptedGateway holding = new ScriptedGateway(SAY_NOTHING);
                 ScriptedGateway other = new ScriptedGateway()) {

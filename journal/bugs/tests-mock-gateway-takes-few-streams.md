@@ -13,3 +13,12 @@ A pause gathered that many. The risk is highest on few cores, where one lane sen
 **Test.** With the arrivals changed to bursts of 400, the test failed 2 times of 2 before, and passed 3 of 3 after.
 
 **Wrong guess.** A status of 0 looked like a timeout on a slow machine.
+
+## Two more in the same class
+
+Both showed with pauses of 300 ms, and the eight lanes of a machine with 32 cores.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `devicesWithConnectionsOfTheirOwnShareNoneAndLeaveADeadGateway`, 2 runs of 2 | A device whose dial takes over 950 ms asks for room. The mock never replied, so the call ended with no attempt. | The mock says that there is room. With every dial counted as late, the test failed 2 times of 2 before, and passed 2 of 2 after. |
+| `aCallerWhoWaitsLongComesBackAsItLeft`, 1 of 2 | The starved mock took over 2.25 s to answer, and the attempt timed out. The test's record shows that; it was not made to happen on demand. | The class's attempts have 10 s. No assertion is about that budget. |

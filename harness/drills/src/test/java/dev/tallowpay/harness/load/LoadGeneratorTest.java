@@ -37,7 +37,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class LoadGeneratorTest {
     private static final Duration DURATION = Duration.ofMillis(500);
-    private static final Population OURS = Population.ours("ours", 1_000);
+
+    /** Its attempts outlast a stall of the machine, so only a silent script leaves one unanswered. */
+    private static final Population OURS = new Population(
+            "ours", 1_000, Patience.of(Duration.ofSeconds(30)), Duration.ofSeconds(10), new Client.Ours(), Link.IDEAL);
+
     private static final Reply DECLINED = new Reply(402, Map.of("outcome", "not_applied"), "{}");
     private static final Reply BOOKED = new Reply(
             503, Map.of("outcome", "refused", "retry-after", "1", "retry-after-ms", "300", "retry-ticket", "t1"), "{}");

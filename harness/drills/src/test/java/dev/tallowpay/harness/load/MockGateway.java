@@ -3,6 +3,7 @@ package dev.tallowpay.harness.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.overload.RetryPlan;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,9 +25,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -104,7 +107,8 @@ final class MockGateway implements AutoCloseable {
                                         .addLast(new Http2StreamFrameToHttpObjectCodec(true))
                                         .channel());
                             }
-                        }));
+                        }))
+                        .addLast(new Welcomer());
             } else {
                 serve(context.pipeline().addLast(new HttpServerCodec()).channel());
             }
@@ -113,6 +117,18 @@ final class MockGateway implements AutoCloseable {
 
         private void serve(Channel channel) {
             channel.pipeline().addLast(new HttpObjectAggregator(1 << 16), new Answerer(connection));
+        }
+    }
+
+    /** A device whose dial was slow asks for room, and sends nothing until it is told. */
+    private static final class Welcomer extends SimpleChannelInboundHandler<Http2SettingsFrame> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Http2SettingsFrame frame) {
+            if (frame.settings().containsKey(RetryPlan.ROOM_SETTING)) {
+                Http2Settings room = new Http2Settings();
+                room.put(RetryPlan.ROOM_SETTING, Long.valueOf(1));
+                context.writeAndFlush(new DefaultHttp2SettingsFrame(room));
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tallowpay.store.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +68,10 @@ class ArchiverTest {
 
         for (Member member : members) {
             member.archiveAll();
-            assertThat(member.segmentFiles()).isZero();
+            // A file that a crash left behind is deleted only while no merge runs.
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInSameThread()
+                    .untilAsserted(() -> assertThat(member.segmentFiles()).isZero());
             member.assertWhole();
         }
         assertThat(objects())

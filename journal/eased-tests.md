@@ -29,4 +29,4 @@ A model-run review of 9305d1e7 listed the tests that had been eased after they f
 | nginx "loses no checkouts" | **Open** in part: a known issue has what is left. |
 | A key's 24 hours; a gateway's 30 and 32 s; alerts that do not wait | The pages now agree. |
 | An appointment for every refusal; a lost top-up's credit; old history's cost; three damaged replicas | The pages already agreed in 1120b0c4. |
-| `replace --host` can leave two store hosts | **Open.** Not tried on this code. |
+| `replace --host` can leave two store hosts | [Fixed](bugs/replace-adds-second-store-host.md). |

@@ -12,6 +12,7 @@ import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Spec;
+import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -26,16 +27,9 @@ public record Replacement(Cluster cluster, boolean acceptLoss, Consumer<String> 
     /** The control group chooses where to rebuild them, unless a host is given. */
     public void run(List<String> names, Optional<String> host) {
         Copies.refuse(cluster);
-        Topology wanted = cluster.folder().topologies().wanted();
+        Optional<Host> newHost = host.flatMap(this::newHost);
         try (Watch watch = new Watch(cluster, progress)) {
             List<Daemon> lost = names.stream().distinct().map(this::replica).toList();
-            Optional<Host> newHost = host.filter(name ->
-                            cluster.topology().hosts().stream().map(Host::name).noneMatch(name::equals))
-                    .map(name -> wanted.hosts().stream()
-                            .filter(each -> each.name().equals(name))
-                            .findAny()
-                            .orElseThrow(() -> new InputException(
-                                    "the cluster has no host '%s'; add it to topology.yaml first".formatted(name))));
             if (watch.session().status(ELECTION).isEmpty()) {
                 reviveControlGroup(watch, lost);
             }
@@ -44,6 +38,29 @@ public record Replacement(Cluster cluster, boolean acceptLoss, Consumer<String> 
             watch.run(admin -> admin.replace(lost.stream().map(Daemon::name).toList(), host.orElse(""), acceptLoss));
             lost.forEach(node -> describe(node.name(), before));
         }
+    }
+
+    /** Empty if the cluster has it. */
+    private Optional<Host> newHost(String name) {
+        List<Host> hosts = cluster.topology().hosts();
+        if (hosts.stream().map(Host::name).anyMatch(name::equals)) {
+            return Optional.empty();
+        }
+        Host added = cluster.folder().topologies().wanted().hosts().stream()
+                .filter(each -> each.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> new InputException(
+                        "the cluster has no host '%s'; add it to topology.yaml first".formatted(name)));
+        if (takesStore(added) && hosts.stream().filter(Replacement::takesStore).count() == 1) {
+            throw new InputException(
+                    "with %s, two hosts would take the store tier, and one would hold a group's majority. Leave --host out, and then 'apply' a topology with three"
+                            .formatted(name));
+        }
+        return Optional.of(added);
+    }
+
+    private static boolean takesStore(Host host) {
+        return host.tiers().contains(Tier.STORE);
     }
 
     private Daemon replica(String name) {

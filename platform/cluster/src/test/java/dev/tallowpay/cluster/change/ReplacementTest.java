@@ -1,0 +1,29 @@
+package dev.tallowpay.cluster.change;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Founded;
+import dev.tallowpay.cluster.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplacementTest {
+    private static final String TOPOLOGY =
+            "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 1100, hosts: {a: 127.0.0.2";
+
+    @Test
+    void itAddsNoSecondStoreHost(@TempDir Path dir) throws IOException {
+        Path first = Files.writeString(dir.resolve("t.yaml"), TOPOLOGY + "}}");
+        Cluster cluster = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(first.toString())));
+        Files.writeString(cluster.dir().resolve("topology.yaml"), TOPOLOGY + ", b: 127.0.0.3, c: 127.0.0.4}}");
+
+        assertThatThrownBy(() -> new Replacement(cluster, false, _ -> {}).run(List.of("store-1"), Optional.of("b")))
+                .hasMessageContaining("two hosts would take the store tier");
+    }
+}

@@ -32,7 +32,9 @@ A replica restarts inside its process, so the step is the same under `up`, syste
 If no witness was heard in time, both histories have confirmed writes. They cannot both be kept in general: each may have spent the same balance, sold the same last unit, or settled one key in its own way.
 The command then fails, and says how far the archive's history goes; `--give-up` keeps the group's own.
 
-**Open:** that proof does not cover histories that touch different owners. Merging them was not built: the lost writes would have to be decided again, and merchants' event numbers, which callers have seen, would differ.
+A cold start [no longer forks](bugs/record-late-archive-lets-keys-pay-again.md). Machines that go back with their memory still can, until their next read of the archive: they see no start, so only a read of the archive before every answer would stop them.
+
+**Open:** that proof does not cover histories that touch different owners. Merging them was not built: the lost writes would have to be decided again, and merchants' event numbers, which callers have seen, would differ. Different payers do not make two histories disjoint: in the test both pay one merchant, so each has given its own payment the same event number, and a reader whose cursor is past it would miss the other.
 `ArchivedTailTest.expectedToFailHistoriesThatTouchDifferentShoppersAreMerged` shows it.
 
 ## Cost

@@ -175,7 +175,9 @@ public final class Readiness {
                     lost.add(group);
                 } else if (!says(group, "awaits_comparison") || !isBelowALoss(group, leaders())) {
                     return Optional.of(new Obstacle(
-                            gateway, gateway.name() + " cannot reach shard " + shard + ": " + answer.body()));
+                            gateway,
+                            gateway.name() + " cannot reach shard " + shard + ": "
+                                    + said(group, "awaits_comparison").orElse(answer.body())));
                 }
             } catch (IOException e) {
                 return Optional.of(
@@ -187,10 +189,17 @@ public final class Readiness {
 
     /** Of a leader on this machine. A group that has lost history may have lost its slots too, and then no look-up gets to it. */
     private boolean says(int group, String fact) {
+        return said(group, fact).isPresent();
+    }
+
+    private Optional<String> said(int group, String fact) {
         List<Slot> replicas = nodes.stream()
                 .filter(slot -> slot.tier() == Tier.STORE && slot.group() == group)
                 .toList();
-        return leadersAmong(replicas).stream().anyMatch(leader -> leader.facts().has(fact));
+        return leadersAmong(replicas).stream()
+                .filter(leader -> leader.facts().has(fact))
+                .map(leader -> leader.facts().path(fact).asText())
+                .findAny();
     }
 
     private List<String> oneCallerForEachShard() {

@@ -18,6 +18,7 @@ import dev.tallowpay.cluster.process.Launching;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.standby.Rehearsals;
+import dev.tallowpay.store.archive.ArchiveSettings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -65,16 +66,29 @@ public final class Startup {
         try (lease) {
             launchTheRest(all);
             announceEdit();
+            if (hasMovedArchive()) {
+                applyEdit();
+            }
             new Readiness(cluster, LIMIT, notes).await();
             deadline = System.nanoTime() + LIMIT.toNanos();
         }
         // Until the view says so, a replica that lost its disk would take its group for one that has yet to begin.
         await(() -> Optional.of("the control group has yet to note that the store has begun")
                 .filter(_ -> cluster.layout().isBeginning()));
+        applyEdit();
+        Manifest.write(cluster);
+    }
+
+    private void applyEdit() {
         if (cluster.folder().topologies().awaitsApply()) {
             new Reshaping(cluster, cluster.topology(), notes).run();
         }
-        Manifest.write(cluster);
+    }
+
+    /** The store would wait for the archive in its old place. */
+    private boolean hasMovedArchive() {
+        Optional<ArchiveSettings> inForce = ArchiveSettings.of(cluster.view());
+        return inForce.isPresent() && !inForce.equals(cluster.topology().archive());
     }
 
     /** It waits only if the cluster has yet to be founded, or to learn this machine's address. */

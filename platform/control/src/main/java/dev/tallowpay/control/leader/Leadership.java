@@ -188,6 +188,7 @@ public final class Leadership {
             int own = replica.getSeat().getGroup();
             Confirmation.Builder confirmation = Confirmation.newBuilder()
                     .setDoubt(doubt.token())
+                    .setMarkFromDisk(!heard.hasHadMark(own))
                     .setMark(StateMachine.markOf(cluster.state(), own));
             cluster.storeGroups(group ->
                             group.getId() != own && heard.leader(group.getId()).isPresent())

@@ -11,9 +11,11 @@ import dev.tallowpay.control.wire.LeaderReport;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.ReplicaReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -33,6 +35,7 @@ final class Observations {
     private final Map<String, Heard> agents = new TreeMap<>();
     private final Map<Integer, Heard> groupLeaders = new HashMap<>();
     private final Map<String, Long> hostHeardAt = new HashMap<>();
+    private final Set<Integer> marked = new HashSet<>();
     /** By host, the other place from which somebody has spoken in its name. */
     private final Map<String, Heard> claims = new TreeMap<>();
 
@@ -76,7 +79,15 @@ final class Observations {
         long term = heard.heartbeat().getReplica().getLeader().getTerm();
         if (leader(group).filter(known -> known.getTerm() > term).isEmpty()) {
             groupLeaders.put(group, heard);
+            if (heard.heartbeat().getReplica().getLeader().hasMark()) {
+                marked.add(group);
+            }
         }
+    }
+
+    /** Whether the group has ever reported its mark to this leader. */
+    boolean hasHadMark(int group) {
+        return marked.contains(group);
     }
 
     long now() {

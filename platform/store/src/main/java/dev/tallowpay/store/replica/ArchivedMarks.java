@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 final class ArchivedMarks {
     private static final System.Logger LOG = System.getLogger(ArchivedMarks.class.getName());
     private static final long SAVE_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
-    /** An archive that is down must not stop checkouts. */
+    /** An archive that is down must not stop checkouts, if the control group is a witness. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final ThreadFactory THREADS =
@@ -98,6 +98,15 @@ final class ArchivedMarks {
                     }
                 })
                 .start();
+    }
+
+    boolean isUnread(long term) {
+        return readInTerm < term && archive.exists();
+    }
+
+    /** Only when it {@link #isDue}. */
+    void fetchAgain(long term, Consumer<LogPosition> heard) {
+        inBackground(() -> read(term, heard));
     }
 
     private boolean read(long term, Consumer<LogPosition> heard) {

@@ -91,6 +91,22 @@ final class MarkCheck {
         }
     }
 
+    /** Whether the archive alone could show a rollback, and has not been read. A group without a mark has yet to begin. */
+    boolean needsArchive() {
+        return confirmation != null
+                && askedInTerm == raft.term()
+                && confirmation.getMarkFromDisk()
+                && confirmation.getMark().getIndex() > 0
+                && archive.isUnread(askedInTerm);
+    }
+
+    /** Only for a leader in doubt. */
+    void askArchiveAgain() {
+        if (needsArchive() && archive.isDue()) {
+            archive.fetchAgain(askedInTerm, mark -> watermark.hear(entry(mark)));
+        }
+    }
+
     /** Whether the log has the mark itself. If not, the disks have gone back, and writes after the mark may be lost. */
     boolean holds(LogPosition mark) {
         return mark.getIndex() > 0 && reaches(entry(mark));
@@ -103,7 +119,7 @@ final class MarkCheck {
     /** The latest confirmation of this term, if the log holds its last write and the archive's. */
     Optional<Confirmation> passed() {
         return Optional.ofNullable(confirmation)
-                .filter(_ -> askedInTerm == raft.term() && !archiveAwaited)
+                .filter(_ -> askedInTerm == raft.term() && !archiveAwaited && !needsArchive())
                 .filter(_ -> reaches(watermark.latest()) && !watermark.showsLoss());
     }
 

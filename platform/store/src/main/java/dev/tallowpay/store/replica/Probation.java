@@ -131,6 +131,8 @@ final class Probation implements Service {
     void tick() {
         if (open.getAsBoolean() && markCheck.archiveIsDue() && trusted()) {
             markCheck.archiveMark();
+        } else if (markCheck.needsArchive() && inDoubt()) {
+            markCheck.askArchiveAgain();
         }
     }
 
@@ -169,7 +171,9 @@ final class Probation implements Service {
         if (lostAndUncompared() || (!lacksWatermark() && inDoubt())) {
             String awaited = lostHistory() || markCheck.passed().isPresent()
                     ? "a ledger has reached the other groups"
-                    : "the control group has confirmed its position";
+                    : markCheck.needsArchive()
+                            ? "it has read the archive, or 'accept-loss' vouches that no disk is an old copy"
+                            : "the control group has confirmed its position";
             facts.put("awaits_comparison", "it takes no new keys until " + awaited);
         }
     }

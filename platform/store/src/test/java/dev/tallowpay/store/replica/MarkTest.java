@@ -110,6 +110,40 @@ class MarkTest {
     }
 
     @Test
+    void afterAColdStartNoSecondHistoryBeginsBeforeTheArchiveIsRead() throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            Path archive = Files.createDirectory(copies.resolve("archive"));
+            markALaterWriteIn(archive, shard);
+            shard.replicas().forEach(TestReplica::stop);
+            Path away = Files.move(archive, copies.resolve("away"));
+            shard.control.markFromDisk = true;
+            shard.control.mark = LogPosition.newBuilder().setIndex(1).setTerm(1).build();
+
+            goBack(shard);
+
+            eventually().until(() -> awaited(shard).contains("archive"));
+            assertTakesNoKey(shard);
+            Files.move(away, archive);
+            assertThat(write(shard, "lost")).isEqualTo(Outcome.HISTORY_LOST);
+        }
+    }
+
+    @Test
+    void theOperatorEndsTheWaitForAnArchive() throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            shard.archiveIn(copies.resolve("not mounted"));
+            writeAndMark(shard, "kept");
+            shard.control.markFromDisk = true;
+            restart(shard);
+            eventually().until(() -> awaited(shard).contains("archive"));
+
+            shard.ask(ProbationTest.ACCEPT_LOSS);
+
+            assertThat(write(shard, "next")).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    @Test
     void theArchivesMarkCoversEveryWriteOfItsLog(@TempDir Path archive) throws IOException {
         try (TestShard shard = new TestShard(folder)) {
             shard.archiveIn(archive);

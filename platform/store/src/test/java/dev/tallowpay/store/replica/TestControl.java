@@ -10,6 +10,7 @@ import java.util.List;
 /** Stands in for the control group. Unless told to keep marks it has none, as if it had gone back with the store. */
 final class TestControl {
     volatile boolean answers = true;
+    volatile boolean markFromDisk;
     volatile boolean keepsMarks;
     volatile LogPosition mark = LogPosition.getDefaultInstance();
     volatile List<Integer> liveGroups = List.of();
@@ -37,6 +38,7 @@ final class TestControl {
         return Confirmation.newBuilder()
                 .setDoubt(doubt)
                 .setMark(mark)
+                .setMarkFromDisk(markFromDisk)
                 .addAllLiveGroups(liveGroups)
                 .addAllUnusedGroups(unusedGroups)
                 .build();

@@ -67,6 +67,7 @@ public final class Startup {
             launchTheRest(all);
             announceEdit();
             if (hasMovedArchive()) {
+                awaitControlLeader();
                 applyEdit();
             }
             new Readiness(cluster, LIMIT, notes).await();
@@ -77,6 +78,13 @@ public final class Startup {
                 .filter(_ -> cluster.layout().isBeginning()));
         applyEdit();
         Manifest.write(cluster);
+    }
+
+    private void awaitControlLeader() {
+        try (ControlSession session = new ControlSession(cluster)) {
+            await(() -> Optional.of("the control group has no leader to take the archive's new place")
+                    .filter(_ -> session.status(NOTE_EVERY).isEmpty()));
+        }
     }
 
     private void applyEdit() {

@@ -33,3 +33,6 @@ That C may begin a group proves nothing either: it takes that from its view of t
 
 So the simulation takes no second disk while such a founder catches up, which is less than it asked before.
 It first went by the ballot's note, so a note written by mistake would have switched the fault off. It now sees for itself that a founder started with an empty log after something had committed.
+
+One fix was tried: an empty log whose ballot has a vote, and no note, is a founder's. That cures the steps of `LateFounderTest`, and `EmptyVoterTest` passes. With C cut off one message sooner, before it votes, the shard stops as before.
+It was not kept: it closes only the milliseconds between a vote and the first entry, and lets an empty copy from that moment count as a log.

@@ -73,7 +73,7 @@ A soak of 24 minutes with heaps of 256 MiB. These are one replica's MiB, from it
 | Mapped files | 87 | 87 | 87 | 87 | 87 | 87 |
 | The rest, with RocksDB's | 19 | 25 | 37 | 43 | 43 | 44 |
 
-No part rose after minute 15, and the last row varied from 38 to 49. A rise of 0.5 MiB a minute could hide in that, so the hour's soak is neither explained nor refuted.
+No part rose after minute 15, and the last row varied from 38 to 49. A rise of 0.5 MiB a minute could hide in that, and [a longer soak](bugs/store-memory-rises-in-a-soak.md) traced it to two caches.
 
 ## What a start and a rebuild still read
 

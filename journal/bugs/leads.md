@@ -22,7 +22,7 @@ A review of 0.4.0 ended with fifteen leads, none of them reproduced, and a list 
 | L8 | The scrub maps a segment that `SpareSegment.fill` may truncate. | Gone since commit 8e87f9d1: the store maps no file of its log. It was never reproduced. |
 | | `Flusher.retry` ends the process on a disk without inodes or quota. | [Fixed](core-out-of-inodes-ends-replicas.md). Inodes were run; a quota was not, and takes the same path. |
 | L9 | A parcel of 3 MiB may never cross a slow link. | [Fixed](core-big-parcel-never-settles.md). |
-| | A small ledger that pulls many full outboxes may run out of heap. | **Not tried.** Parcels now begin at one page, but nothing bounds their sum over all streams. A ledger holds no data, so none could be lost. |
+| | A small ledger that pulls many full outboxes may run out of heap. | [Fixed](ledger-parcels-have-no-bound.md). |
 | | `KeyHashes` never drops expired keys. | Still so: 4 bytes of disk for each, and more searches. It gives [no wrong answer and takes no heap](K16-run-contents.md). |
 | L10 | `Growth.see` gives up after 60 s of a large discard. | [Fixed](shape-K37-move-stands-still.md). |
 | | `Cut.confront` may throw. | [Fixed](shape-K41-books-fail-during-growth.md) where it was seen, in a growth. Any other failure of a node is tried four times, and then fails the command. |

@@ -23,17 +23,40 @@ final class Courier {
     /** How long parcels wait for those of a slower source. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(30);
 
+    /** A parcel is on the heap twice: as it was pulled, and in its command. */
+    private static final int HEAP_BYTES_PER_CARRIED_BYTE = 8;
+
     private record Consignment(Parcel parcel, Consumer<Receipt> delivered, Runnable failed) {}
 
     private final Loop loop;
     private final Background store;
     private final Map<Integer, List<Consignment>> byDestination = new HashMap<>();
+    private final long heapBytes;
+
+    /** By destination, from when a parcel is taken until its delivery has ended. */
+    private final Map<Integer, Long> carriedBytes = new HashMap<>();
+
     private int expected;
     private boolean timerSet;
 
-    Courier(Loop loop, Background store) {
+    Courier(Loop loop, Background store, long heapBytes) {
         this.loop = loop;
         this.store = store;
+        this.heapBytes = heapBytes;
+    }
+
+    /** Whether it takes one more parcel. Each destination has its own share of the heap, so a stalled one holds up no other. */
+    boolean hasRoomFor(int destination) {
+        long share = heapBytes
+                / HEAP_BYTES_PER_CARRIED_BYTE
+                / store.node().roster().groups().size();
+        return carriedBytes.getOrDefault(destination, 0L) < share;
+    }
+
+    List<Integer> fullDestinations() {
+        return carriedBytes.keySet().stream()
+                .filter(destination -> !hasRoomFor(destination))
+                .toList();
     }
 
     /** A relay has begun a pull, and will call {@link #handedIn} when that has ended. */
@@ -43,6 +66,7 @@ final class Courier {
 
     void take(Parcel parcel, Consumer<Receipt> delivered, Runnable failed) {
         int destination = parcel.getDestination();
+        count(parcel, 1);
         List<Consignment> load = byDestination.computeIfAbsent(destination, _ -> new ArrayList<>());
         load.add(new Consignment(parcel, delivered, failed));
         if (fillsACommand(load)) {
@@ -52,6 +76,7 @@ final class Courier {
 
     /** For a parcel that somebody waits for. */
     void takeAtOnce(Parcel parcel, Consumer<Receipt> delivered, Runnable failed) {
+        count(parcel, 1);
         deliver(parcel.getDestination(), List.of(new Consignment(parcel, delivered, failed)));
     }
 
@@ -65,6 +90,10 @@ final class Courier {
                 deliverAll();
             });
         }
+    }
+
+    private void count(Parcel parcel, long sign) {
+        carriedBytes.merge(parcel.getDestination(), sign * parcel.getSerializedSize(), Long::sum);
     }
 
     /** So a full parcel never waits. */
@@ -88,14 +117,19 @@ final class Courier {
         Deliver.Builder deliver =
                 Deliver.newBuilder().setEpoch(ThreadLocalRandom.current().nextLong() | 1);
         load.forEach(consignment -> deliver.addParcels(consignment.parcel));
+        Runnable unload = () -> load.forEach(consignment -> count(consignment.parcel, -1));
         store.command(
                 destination,
                 Command.newBuilder().setDeliver(deliver),
                 answer -> {
+                    unload.run();
                     for (int i = 0; i < load.size(); i++) {
                         load.get(i).delivered.accept(answer.getReceipts().getReceipts(i));
                     }
                 },
-                _ -> load.forEach(consignment -> consignment.failed.run()));
+                _ -> {
+                    unload.run();
+                    load.forEach(consignment -> consignment.failed.run());
+                });
     }
 }

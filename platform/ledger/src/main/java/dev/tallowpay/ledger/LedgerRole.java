@@ -25,14 +25,14 @@ public final class LedgerRole implements Role {
     private final Settlement settlement;
     private final CreditWatch credits;
 
-    private LedgerRole(Node node, Routing routing, long openingCredit) {
+    private LedgerRole(Node node, Routing routing, long openingCredit, long heapBytes) {
         this.node = node;
         var reads = new Background(node, Flow.EVENT_WAIT, openingCredit);
         var completeness = new Completeness(reads);
         history = new History(reads, completeness);
         lostOrders = new LostOrders(reads, routing, completeness);
         var store = new Background(node, Flow.SETTLEMENT, openingCredit);
-        settlement = new Settlement(node, store);
+        settlement = new Settlement(node, store, heapBytes);
         ReservationSweep.start(store, routing, settlement);
         checkouts = new Checkouts(node.loop(), settlement, new Shortages(store, routing, settlement));
         credits = new CreditWatch(node.loop(), settlement, completeness);
@@ -40,11 +40,16 @@ public final class LedgerRole implements Role {
 
     /** Starts serving. {@code openingCredit} is the balance of a shopper whose account has not moved yet. */
     public static Role start(Node node, long openingCredit) {
+        return start(node, openingCredit, Runtime.getRuntime().maxMemory());
+    }
+
+    /** For a ledger that has only so much of its process's heap. */
+    public static Role start(Node node, long openingCredit, long heapBytes) {
         if (openingCredit < 0 || openingCredit > Limits.MAX_AMOUNT) {
             throw new IllegalArgumentException("the opening credit must be from 0 to " + Limits.MAX_AMOUNT);
         }
         var routing = new Routing(node);
-        LedgerRole role = new LedgerRole(node, routing, openingCredit);
+        LedgerRole role = new LedgerRole(node, routing, openingCredit, heapBytes);
         node.serve(Exchange.service(node, routing, openingCredit, role::handle));
         node.advertise(Standing.SERVING);
         return role;

@@ -101,6 +101,7 @@ final class Relay {
         sizes.forEach((destination, size) -> pull.putPages(destination, size.pages()));
         pulledAt = loop.nanos();
         delivering.stream().forEach(pull::addSkipDestinations);
+        courier.fullDestinations().forEach(pull::addSkipDestinations);
         failing.stream().forEach(pull::addFailingDestinations);
         store.query(source, Query.newBuilder().setPull(pull), findings -> pulled(findings.getPulled()), _ -> {
             sizes.clear();
@@ -126,6 +127,10 @@ final class Relay {
         // A large answer may have left whole streams out.
         moreBehindReceipts |= pulled.getSerializedSize() >= StoreLimits.PAGE_BYTES;
         for (Parcel parcel : pulled.getParcelsList()) {
+            if (!courier.hasRoomFor(parcel.getDestination())) {
+                // It is pulled again once its lease has run out.
+                continue;
+            }
             int sends = parcel.getSendsCount();
             deliver(
                     parcel,

@@ -68,7 +68,7 @@ final class Settlement {
     private boolean ticking;
     private boolean stopped;
 
-    Settlement(Node node, Background store) {
+    Settlement(Node node, Background store, long heapBytes) {
         lagSeconds = Gauge.builder()
                 .name("tallowpay_settlement_lag_seconds")
                 .help("Age of the oldest credit in the outboxes that this ledger watches")
@@ -83,7 +83,7 @@ final class Settlement {
                 .register(node.metrics());
 
         loop = node.loop();
-        Courier courier = new Courier(loop, store);
+        Courier courier = new Courier(loop, store, heapBytes);
         newRelay = shard -> new Relay(loop, store, courier, shard, delivered);
         newUrgentRelay = stream -> new UrgentRelay(store, courier, stream.source(), stream.destination(), delivered);
         assign(node.roster(), node.self().index());

@@ -57,7 +57,7 @@ final class UrgentRelay {
                 source,
                 Query.newBuilder().setPull(pull),
                 findings -> findings.getPulled().getParcelsList().stream()
-                        .filter(parcel -> parcel.getDestination() == destination)
+                        .filter(parcel -> parcel.getDestination() == destination && courier.hasRoomFor(destination))
                         .findAny()
                         .ifPresentOrElse(parcel -> deliver(parcel, served), () -> giveUp(served)),
                 _ -> giveUp(served));

@@ -138,6 +138,33 @@ class SettlementTest {
     }
 
     @Test
+    void aLedgerCarriesOnlyWhatItsHeapHoldsAndAStalledShardTakesOnlyItsShare() throws IOException {
+        try (World world = new World(1, 1, 1, 10)) {
+            List<String> shoppers = List.of(world.subjectOn(0, "shopper:s"), world.subjectOn(1, "shopper:s"));
+            shoppers.forEach(shopper -> world.shardOf(shopper).freeze());
+            for (int source = 2; source < 10; source++) {
+                String operator = world.subjectOn(source, "operator:o");
+                for (int i = 0; i < 6_000; i++) {
+                    world.send(0, Calls.topUp(operator, "k" + i, shoppers.get(i % 2), 1), World.BUDGET, World::answer);
+                }
+            }
+            world.time.pass(Duration.ofSeconds(2));
+            world.ledgers.getFirst().role().stop(() -> {});
+            world.time.pass(Duration.ofSeconds(2));
+            world.ledgerHeapBytes = 2 << 20;
+            world.mostSettlingBytes = 0;
+            world.restartLedger(0);
+
+            for (String shopper : shoppers) {
+                world.shardOf(shopper).thaw();
+                world.time.pass(Duration.ofSeconds(10));
+                assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT + 8 * 3_000);
+            }
+            assertThat(world.mostSettlingBytes).isLessThan(world.ledgerHeapBytes / 4);
+        }
+    }
+
+    @Test
     void idlePollsDoNotGrowWithTheNumberOfLedgers() throws IOException {
         try (World world = new World(1, 1, 240, 2)) {
             world.time.pass(Duration.ofMinutes(2));

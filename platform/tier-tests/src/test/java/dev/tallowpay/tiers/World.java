@@ -63,6 +63,14 @@ final class World implements AutoCloseable {
     /** Runs when a pricing node has answered another, before the reply leaves. */
     Runnable onLent = () -> {};
 
+    /** Of those that start from now on. */
+    long ledgerHeapBytes = 512 << 20;
+
+    /** The most bytes of settlement's calls that have awaited their replies at one time. */
+    long mostSettlingBytes;
+
+    private long settlingBytes;
+
     private final Path folder = Files.createTempDirectory("tallowpay-tiers");
     private final Host gateway = new Host(time);
     private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
@@ -227,7 +235,13 @@ final class World implements AutoCloseable {
 
     void route(Host from, Tier tier, Call call, Consumer<Reply> done) {
         if (tier == Tier.STORE) {
-            network.call(from, shards.get(call.shard()).host, call, done);
+            int bytes = call.context().flow() == Flow.SETTLEMENT ? call.body().length : 0;
+            settlingBytes += bytes;
+            mostSettlingBytes = Math.max(mostSettlingBytes, settlingBytes);
+            network.call(from, shards.get(call.shard()).host, call, reply -> {
+                settlingBytes -= bytes;
+                done.accept(reply);
+            });
             return;
         }
         if (tier == Tier.PRICING) {
@@ -266,7 +280,7 @@ final class World implements AutoCloseable {
 
     private Member startLedger(int index) {
         FakeNode node = node(Tier.LEDGER, index);
-        return new Member(node.loop(), LedgerRole.start(node, OPENING_CREDIT));
+        return new Member(node.loop(), LedgerRole.start(node, OPENING_CREDIT, ledgerHeapBytes));
     }
 
     private FakeNode node(Tier tier, int index) {

@@ -2,6 +2,8 @@ package dev.tallowpay.node.tls;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -38,6 +40,15 @@ public record CertificateFile(Path path, List<X509Certificate> chain) {
                 .map(each -> each.getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    /** The reader passes over a last block that has no end, as an interrupted copy leaves it. */
+    CertificateFile requireWhole() throws IOException {
+        String text = Files.readString(path, StandardCharsets.ISO_8859_1);
+        if (text.lastIndexOf("-END CERTIFICATE-") < text.lastIndexOf("-BEGIN CERTIFICATE-")) {
+            throw new IOException("%s ends in the middle of a certificate".formatted(path));
+        }
+        return this;
     }
 
     /** The holder's own counts, and its issuer's. Beyond those, a client may have a root that ends the path sooner. */

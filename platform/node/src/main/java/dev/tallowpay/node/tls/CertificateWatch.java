@@ -90,7 +90,11 @@ public final class CertificateWatch {
     }
 
     private void renewLinks(Tls tls, Renewal.Step unchanged) throws IOException {
-        Map<String, CertificateFile> files = Map.of("authority", valid(tls.authority()), "link", valid(tls.link()));
+        Map<String, CertificateFile> files = Map.of(
+                "authority",
+                valid(tls.authority()).requireWhole(),
+                "link",
+                valid(tls.link()).requireWhole());
         LinkTls next = TlsContexts.links(tls);
         prove(tls.link(), next.client(), next.server(), unchanged);
         requireNonNull(caller).renew(next.client());
@@ -99,7 +103,7 @@ public final class CertificateWatch {
     }
 
     private void renewGateway(Tls tls, Renewal.Step unchanged) throws IOException {
-        CertificateFile file = valid(tls.gateway());
+        CertificateFile file = valid(tls.gateway()).requireWhole();
         // Which authorities and names devices accept cannot be known here.
         SslContext device = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)

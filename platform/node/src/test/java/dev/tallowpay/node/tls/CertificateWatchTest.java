@@ -129,6 +129,24 @@ class CertificateWatchTest {
     }
 
     @Test
+    void aChainThatIsCutOffIsNotTakenUp() throws Exception {
+        KeyFiles own = issue("own", Algorithm.ecp256, 90);
+        CertificateFile old = CertificateFile.read(own.certificate());
+        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
+        X509Bundle issuer = draft("issuer", Algorithm.ecp256, 100).buildSelfSigned();
+        save("own", draft("own", Algorithm.ecp256, 95).buildIssuedBy(issuer));
+
+        Files.writeString(own.certificate(), issuer.getCertificatePEM().substring(0, 200), StandardOpenOption.APPEND);
+        watch.renew();
+        assertThat(watch.facts()).containsOnlyKeys("gateway_certificate_REFUSED");
+        assertServes(watch, old);
+
+        Files.writeString(own.certificate(), issuer.getCertificatePEM().substring(200), StandardOpenOption.APPEND);
+        watch.renew();
+        assertServes(watch, CertificateFile.read(own.certificate()));
+    }
+
+    @Test
     void theRestOfAChainIsReportedButStopsNoStart() throws Exception {
         X509Bundle intermediate = draft("intermediate", Algorithm.ecp256, 10).buildSelfSigned();
         KeyFiles own = save("own", draft("own", Algorithm.ecp256, 90).buildIssuedBy(intermediate));

@@ -14,11 +14,12 @@ A pause gathered that many. The risk is highest on few cores, where one lane sen
 
 **Wrong guess.** A status of 0 looked like a timeout on a slow machine.
 
-## Two more in the same class
+## Three more in the same class
 
-Both showed with pauses of 300 ms, and the eight lanes of a machine with 32 cores.
+They showed with pauses of 300 ms, and the eight lanes of a machine with 32 cores.
 
 | Test | Cause | Fix |
 |---|---|---|
 | `devicesWithConnectionsOfTheirOwnShareNoneAndLeaveADeadGateway`, 2 runs of 2 | A device whose dial takes over 950 ms asks for room. The mock never replied, so the call ended with no attempt. | The mock says that there is room. With every dial counted as late, the test failed 2 times of 2 before, and passed 2 of 2 after. |
 | `aCallerWhoWaitsLongComesBackAsItLeft`, 1 of 2 | The starved mock took over 2.25 s to answer, and the attempt timed out. The test's record shows that; it was not made to happen on demand. | The class's attempts have 10 s. No assertion is about that budget. |
+| `aSilentGatewaySlowsNobodyAndWarnsNobodyOff`, 2 of 5 | The starved mock had not read enough of the large requests when their callers gave up after 2 s. | Callers wait 10 s. The load ends after 2 s, so no more requests can be counted than before. With a mock that takes 60 ms a request, it failed 2 times of 2 before, and passed 4 of 4 after. Waiting for the count after the run was tried first, and failed 4 of 4: the connections had closed. |

@@ -168,10 +168,12 @@ class LoadGeneratorTest {
     @Test
     void aSilentGatewaySlowsNobodyAndWarnsNobodyOff() throws Exception {
         Population brief = new Population(
-                "brief", 100, Patience.of(Duration.ofSeconds(2)), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+                "brief", 100, Patience.of(Duration.ofSeconds(10)), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+        // The load ends long before the first caller gives up, so the mock has time to read it.
+        Duration end = Duration.ofSeconds(2);
+        Rate rate = new Rate(List.of(new Rate.Point(end, 200), new Rate.Point(end, 0)));
         Shape large = new Shape(0, 0, 0, 0, 100, 100, 20);
-        Stream stream =
-                new Stream("large", brief, new Arrivals.Poisson(Rate.steady(200)), Mix.CHECKOUT, large, KeyMisuse.NONE);
+        Stream stream = new Stream("large", brief, new Arrivals.Poisson(rate), Mix.CHECKOUT, large, KeyMisuse.NONE);
         try (MockGateway gateway = new MockGateway(_ -> null)) {
             List<Request> requests = run(stream, gateway.url());
 

@@ -282,12 +282,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         CharSequence token = request.header(Header.AUTHORIZATION);
         tokenHash = token == null ? earlier : token.hashCode();
         // A proxy that does not say so still shows by mixing its callers.
-        boolean ofSeveral = proxied || (earlier != 0 && earlier != tokenHash);
-        shared |= ofSeveral;
-        all.roll().onRequest(this, request, ofSeveral, readAt);
+        shared = proxied || (earlier != 0 && earlier != tokenHash);
+        all.roll().onRequest(this, request, shared, readAt);
     }
 
-    /** Whether it has ever looked like a proxy's or a server's, and not like one device's. */
+    /** Whether its latest request looked like a proxy's or a server's. A device's token changes too, but seldom. */
     boolean shared() {
         return shared;
     }

@@ -29,7 +29,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
 
     private static final long CLOSE_PING = 0;
-    private static final long WATCH_PING = -1;
+    static final long WATCH_PING = -1;
     private static final long WINDOW_PING = -2;
     private static final long PROBE_PING = -3;
 

@@ -63,7 +63,7 @@ final class LinkWatch {
 
     /**
      * @param onAlive hears of each moment at which a quiet caller is found to have been reachable
-     * @param shared whether the connection has carried several callers
+     * @param shared whether the connection carries several callers
      */
     LinkWatch(
             Clock clock,

@@ -2,6 +2,7 @@ package dev.tallowpay.overload.admission;
 
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Hint;
+import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.overload.admission.Attempt.Origin;
 import dev.tallowpay.overload.admission.SpareAccount.Payment;
 import java.time.Duration;
@@ -99,11 +100,18 @@ final class Scheduler {
         if (payment != Payment.NONE) {
             lines.tookIn(attempt);
             attempt.send(Origin.ARRIVAL, payment, now);
-        } else if (attempt.path.closed(now)) {
+        } else if (attempt.path.closed(now) || isRefusedNowOrLate(attempt, now)) {
             backlog.queueOrRefuse(attempt, Reason.STALLED, now);
         } else if (!lines.holds(attempt, now)) {
             backlog.queueOrRefuse(attempt, Reason.RETRY_BUDGET, now);
         }
+    }
+
+    /** A cold or busy loop may not get to {@link #suspectStall} in time, so whoever cannot outlast a likely stall joins no line. */
+    private boolean isRefusedNowOrLate(Attempt attempt, long now) {
+        return spare.longUnanswered(now)
+                && !WaitQueue.isPatient(attempt.arrival)
+                && now - attempt.arrivedAt() < QUICK_NANOS;
     }
 
     private void admitOwed(Attempt attempt, long now) {

@@ -382,6 +382,11 @@ final class SpareAccount {
                 && (now - answeredAt > Lines.BRIEF_NANOS || now - answeredSentAt > SlidingWindow.NANOS);
     }
 
+    /** The same, for so long that whoever waits would have been refused by now. So it is until a new server's first answer. */
+    boolean longUnanswered(long now) {
+        return inFlight >= IDLE_MISSING && now - answeredAt > Scheduler.QUICK_NANOS;
+    }
+
     void metClosedPath() {
         metClosedPath = true;
     }

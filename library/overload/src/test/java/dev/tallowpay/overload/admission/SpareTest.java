@@ -137,6 +137,29 @@ class SpareTest {
         assertThat(server.served(stallsAt - 1_000, stallsAt)).isBetween(perSecond, perSecond * 6 / 5);
     }
 
+    /** It is cold, so it reads late, and its route takes 150 ms to notice that nothing behind it answers. */
+    @ParameterizedTest
+    @CsvSource({"45", "70"})
+    void aServerThatOpensInAStallRefusesInTime(int unreadMillis) {
+        server.traffic(600, 0, 10_000, caller -> {});
+        server.at(10_000, () -> server.frozen = true);
+        server.at(13_500, () -> {
+            server.restart();
+            server.frozen = false;
+        });
+        server.answersAt = time -> time < 14_000 ? time : Math.max(time, 18_000);
+        server.stall(14_150, 18_000);
+        List<Caller> callers = server.traffic(1500, 14_000, 15_000, caller -> {
+            caller.unreadMillis = unreadMillis;
+            caller.returnsMillis = -1;
+        });
+        server.runUntil(18_000);
+
+        assertThat(callers.stream().filter(caller -> unreadMillis + caller.slowestRefusalMillis > 100))
+                .isEmpty();
+        assertThat(callers).anyMatch(caller -> caller.reason == Reason.STALLED);
+    }
+
     /** The callers of the other shard keep the line for the ceiling from ever being empty. */
     @Test
     void whoeverAHiccupTurnsBackUnderTheCeilingIsServedBeforeNewcomers() {

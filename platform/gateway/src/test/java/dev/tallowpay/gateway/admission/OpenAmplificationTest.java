@@ -9,6 +9,7 @@ import dev.tallowpay.gateway.admission.Simulation.Load;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,5 +50,17 @@ class OpenAmplificationTest {
         double worst = Math.max(figures.atGateways(), figures.behindGateways());
         System.out.println("worst window " + worst + " under " + mishaps);
         return worst;
+    }
+
+    /** Expected to fail: see journal/bugs/ceiling-line-refuses-late.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void theCopiesOfAFewUnmarkedCallersStillPassTheBoundAfterAHold() {
+        var load = new Load(2, 950, 30, 0.02);
+        var hold = new Mishap(Mishap.Kind.HOLD, 2, 10, 20);
+
+        assertThat(new Simulation(load, List.of(hold), 55).run().behindGateways())
+                .as("this known issue seems cured, or has grown")
+                .isStrictlyBetween(1.2, 1.3);
     }
 }

@@ -20,6 +20,7 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Detach;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
@@ -29,8 +30,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +71,31 @@ class DepartureTest {
                         .mapToInt(shipment -> Slots.parse(shipment.getSlots()).size())
                         .sum())
                 .isEqualTo(Placement.SLOTS / 2 - 3 * Holdings.SLICE);
+    }
+
+    /** Expected to fail its goal, a grant: see journal/bugs/move-never-ends-among-elections.md. */
+    @Tag("known-issue")
+    @Test
+    void expectedToFailASliceArrivesThoughEachTermCarriesOnlyHalfOfIt() {
+        leaving.applyEntry(IntStream.range(0, 10_000)
+                .mapToObj(i -> putProduct(MERCHANT, "k" + i, "s".repeat(100) + i, 1))
+                .toList());
+        leaving.ask(step(all(1).toBuilder()
+                .setSlots(Slots.of(IntStream.of(Placement.slotOf(MERCHANT))).toBytes())
+                .build()));
+        int half = carrier.until(Shipment::getCaughtUp).size() / 2;
+        assertThat(half).isGreaterThan(1);
+
+        for (int term = 0; term < 10; term++) {
+            leaving.beginTerm();
+            var carried = new AtomicInteger();
+            assertThat(carrier.until(shipment -> (shipment.getSequence() > 0 && carried.incrementAndGet() == half)
+                            || shipment.getCopy() == 0))
+                    .allMatch(shipment -> shipment.getGranted().isEmpty());
+        }
+
+        assertThat(carrier.until(shipment -> shipment.getCopy() == 0))
+                .anyMatch(shipment -> !shipment.getGranted().isEmpty());
     }
 
     @Test

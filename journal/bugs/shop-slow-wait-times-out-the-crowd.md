@@ -15,4 +15,19 @@ Without that last rule 495 and 158 attempts got 504; with it, 0 and 43 (0.2%), a
 
 The wait for units that stay reserved grew from 250 to 750 ms, once at each ledger. So `buyersDoNotGoOnWaitingForUnitsThatStayReserved`, which allowed 1 s in all, now allows one wait of under 900 ms for each ledger.
 
-**Open.** With syncs 100 ms slower some still time out. [The script](../../harness/finds/shop-slow-wait-times-out-the-crowd/run) is expected to fail.
+## With syncs 100 ms slower
+
+Some still timed out. A reservation can take four commits in a row to end, so slow commits alone passed for a standstill.
+The 750 ms now begin after four times as long as the latest waiter's own call took, and a checkout waits for three quarters of its time. The two changes were measured only together, with [the script](../../harness/finds/shop-slow-wait-times-out-the-crowd/run) on three cores:
+
+| | Before, one run | After, three runs |
+|---|--:|--:|
+| Attempts that timed out | 1.5% | 0.0, 0.1, 0.0% |
+| Good at the first attempt | 98.38% | 99.72, 99.89, 99.95% |
+| Checkouts lost, of 11,900 | 18 | 31, 7, 0 |
+
+**Cost.** Waiters keep their places longer, and have less time left to pay.
+
+**Test.** `StockTest.aBuyerWaitsLongerWhileEveryCallOfTheStoreIsSlow` failed before.
+
+**Open.** The script asks for 99.99%, and is still expected to fail. The rest was not traced.

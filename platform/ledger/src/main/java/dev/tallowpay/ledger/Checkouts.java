@@ -139,22 +139,24 @@ final class Checkouts {
     }
 
     private void reserve(Exchange exchange, Paid paid, Span order) {
+        long began = loop.nanos();
         askForUnits(exchange, paid, order, answer -> {
             if (answer.getRejection().getReason() == Rejection.Reason.STOCK_UNAVAILABLE) {
-                awaitUnits(exchange, paid, order, answer.getRejection().getSku());
+                awaitUnits(
+                        exchange, paid, order, answer.getRejection().getSku(), Duration.ofNanos(loop.nanos() - began));
             } else {
                 pay(exchange, paid, order, answer);
             }
         });
     }
 
-    private void awaitUnits(Exchange exchange, Paid paid, Span order, String sku) {
+    private void awaitUnits(Exchange exchange, Paid paid, Span order, String sku, Duration commit) {
         long units = Trusted.parse(Checkout.parser(), order).getLinesList().stream()
                 .filter(line -> line.getSku().equals(sku))
                 .mapToLong(OrderLine::getQuantity)
                 .sum();
-        Duration half = Duration.ofNanos(remainingNanos(exchange) / 2);
-        shortages.await(Party.MERCHANT.id(paid.merchant).text(), sku, units, half, end -> {
+        Duration longest = Duration.ofNanos(remainingNanos(exchange) / 4 * 3);
+        shortages.await(Party.MERCHANT.id(paid.merchant).text(), sku, units, commit, longest, end -> {
             switch (end) {
                 case RETURNED -> reserve(exchange, paid, order);
                 case SOLD ->

@@ -23,8 +23,11 @@ final class Shortages {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(5);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(40);
 
-    /** A supply that stands still for so long has a fault behind it. Nobody waits then, since each waiter keeps a place in every limit. */
+    /** A supply that stands still for so long, beyond its commits, has a fault behind it. Nobody waits then, since each waiter keeps a place in every limit. */
     private static final Duration STANDSTILL = Duration.ofMillis(750);
+
+    /** A reservation ends after its payment, the delivery and receipt of an earlier parcel, and its own delivery. */
+    private static final int COMMITS_TO_END = 4;
 
     private static final Duration PAUSE_IN_STANDSTILL = Duration.ofMillis(200);
 
@@ -54,10 +57,12 @@ final class Shortages {
         loop = store.node().loop();
     }
 
-    void await(String merchant, String sku, long units, Duration longest, Consumer<End> ended) {
+    /** @param commit how long the store took to say that the units are reserved */
+    void await(String merchant, String sku, long units, Duration commit, Duration longest, Consumer<End> ended) {
         Shelf shelf = new Shelf(merchant, sku);
         boolean first = !watches.containsKey(shelf);
         Watch watch = watches.computeIfAbsent(shelf, Watch::new);
+        watch.patience = STANDSTILL.plus(commit.multipliedBy(COMMITS_TO_END));
         watch.add(new Waiter(units, ended), longest);
         if (first) {
             watch.goOn(FIRST_PAUSE);
@@ -70,6 +75,7 @@ final class Shortages {
         private Supply supply = Supply.getDefaultInstance();
         private long changedAt = loop.nanos();
         private long askedAt;
+        private Duration patience = STANDSTILL;
 
         Watch(Shelf shelf) {
             this.shelf = shelf;
@@ -139,7 +145,7 @@ final class Shortages {
         }
 
         private boolean standsStill() {
-            return loop.nanos() - changedAt >= STANDSTILL.toNanos();
+            return loop.nanos() - changedAt >= patience.toNanos();
         }
 
         private int shard() {

@@ -158,6 +158,19 @@ class StockTest extends Shop {
     }
 
     @Test
+    void aBuyerWaitsLongerWhileEveryCallOfTheStoreIsSlow() {
+        beginAReplayThatStalls();
+        world.network.delay = Duration.ofMillis(60);
+        world.time.after(Duration.ofMillis(1100), world.shardOf(shopper)::thaw);
+        List<Reply> replies = new ArrayList<>();
+
+        world.send(0, buyAsNeighbour("k", 2), Duration.ofMillis(2300), replies::add);
+        world.time.runUntil(() -> !replies.isEmpty());
+
+        assertThat(World.answer(replies.getFirst())).matches(Response::hasReceipt);
+    }
+
+    @Test
     void buyersDoNotGoOnWaitingForUnitsThatStayReserved() {
         beginAReplayThatStalls();
         int waits = 0;

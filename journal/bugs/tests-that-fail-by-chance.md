@@ -24,7 +24,7 @@
 
 - `NodeFaultsTest` and `NetworkFaultsTest` each failed once, while a much larger cluster shared their cores. Goodput fell to zero, in the first for 50 s. Starvation is likely, and not proven. Their other six runs passed.
 - In the passing drills of those two, amplification was 1.130 to 1.174, against the limit of 1.2.
-- Read, and never seen to fail: `NodeLifeTest` and `HttpEdgeTest` judge single attempts; `ReplicaTest` assumes that no election comes unasked; the examples' check frees its services' ports before they listen.
+- Read, and never seen to fail: `NodeLifeTest` judges single attempts; `ReplicaTest` assumes that no election comes unasked; the examples' check frees its services' ports before they listen.
 
 ## Two more, from a full run of cf902a4b
 

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +85,8 @@ class HttpEdgeTest {
                 .isEqualTo("400");
     }
 
+    /** It judges single attempts, which a pause of any node may refuse, so it needs a drill's cores. */
+    @Tag("drill")
     @Test
     void anIdleGatewayServesCheckoutsWhoseBodiesFollowTheirHeadersLate() throws Exception {
         List<Future<String>> answers = new ArrayList<>();

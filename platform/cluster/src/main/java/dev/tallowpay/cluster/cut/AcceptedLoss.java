@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -151,6 +153,21 @@ public final class AcceptedLoss {
 
     /** Returns the money that the loss made from nowhere; negative if it took some away. */
     public long book() throws IOException {
+        while (true) {
+            List<Integer> groups = cluster.layout().groups();
+            try {
+                return bookOnce();
+            } catch (IOException e) {
+                // A removal that the loss held up ends as soon as it is accepted.
+                new Neighbours(cluster).refresh();
+                if (cluster.layout().groups().containsAll(groups)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private long bookOnce() throws IOException {
         settledBooks();
         stocktaking.run();
         boolean whole = new LostHolds(cluster, giveUp, report).restore();

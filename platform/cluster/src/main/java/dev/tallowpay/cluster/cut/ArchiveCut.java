@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -94,11 +95,18 @@ public final class ArchiveCut implements SavedCut {
 
     @Override
     public void requireFit(Topology topology) {
-        if (leaveHistory
-                && topology.archive()
-                        .filter(own -> own.location().isSamePlace(location))
-                        .isEmpty()) {
+        if (topology.archive()
+                .filter(own -> own.location().isSamePlace(location))
+                .isPresent()) {
+            return;
+        }
+        if (leaveHistory) {
             throw new InputException("--leave-history needs a topology whose archive is " + location.url());
+        }
+        if (choice.cut().needsRemovedGroups()) {
+            throw new InputException(
+                    "this cut needs a topology whose archive is %s, since 'accept-loss' must read the slots of a removed store group there. 'init' the folder with one, or give --to %s"
+                            .formatted(location.url(), Collections.min(behind().values())));
         }
     }
 

@@ -23,18 +23,21 @@ import java.util.function.Consumer;
 record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
     /** Returns false if they must wait for the end of an upgrade. */
     boolean restore() throws IOException {
-        List<RestoreHold> lost = find();
+        List<RestoreHold> lost;
+        try {
+            lost = Cuts.with(cluster, Set.of(), this::findIn);
+        } catch (IOException e) {
+            return doWithoutSearch(e, awaitsUpgrade(new Groups(cluster)));
+        }
         if (lost.isEmpty()) {
             return true;
         }
         Groups groups = new Groups(cluster);
-        for (int group : groups.numbers()) {
-            if (groups.format(group) < KnownCommands.STOCK_FORMAT) {
-                report.accept(
-                        "Held orders that were lost: %s. To bring them back, run this again once every node is upgraded."
-                                .formatted(lost.size()));
-                return false;
-            }
+        if (awaitsUpgrade(groups)) {
+            report.accept(
+                    "Held orders that were lost: %s. To bring them back, run this again once every node is upgraded."
+                            .formatted(lost.size()));
+            return false;
         }
         Placement placement = Placement.of(cluster.slotTable());
         for (RestoreHold hold : lost) {
@@ -51,16 +54,28 @@ record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
         return true;
     }
 
-    private List<RestoreHold> find() throws IOException {
-        try {
-            return Cuts.with(cluster, Set.of(), this::findIn);
-        } catch (IOException e) {
-            if (!giveUp) {
-                throw e;
-            }
-            report.accept("Any held orders that were lost stay held: " + e.getMessage());
-            return List.of();
+    /** A node of an earlier release cannot list its held orders. Returns whether they are given up for good. */
+    boolean doWithoutSearch(IOException failure, boolean awaitsUpgrade) throws IOException {
+        if (awaitsUpgrade) {
+            report.accept(
+                    "Lost held orders cannot be looked for yet (%s). To bring any back, run this again once every node is upgraded."
+                            .formatted(failure.getMessage()));
+            return false;
         }
+        if (!giveUp) {
+            throw failure;
+        }
+        report.accept("Any held orders that were lost stay held: " + failure.getMessage());
+        return true;
+    }
+
+    private static boolean awaitsUpgrade(Groups groups) throws IOException {
+        for (int group : groups.numbers()) {
+            if (groups.format(group) < KnownCommands.STOCK_FORMAT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<RestoreHold> findIn(Cut cut) throws IOException {

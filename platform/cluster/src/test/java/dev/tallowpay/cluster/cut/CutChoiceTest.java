@@ -108,6 +108,50 @@ class CutChoiceTest {
         assertThat(upTo(210).cut().time()).isEqualTo(at(200));
     }
 
+    /** No view names the numbers between 1 and 5, as after groups that were given up. So only its listing shows group 5. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aGroupThatWasAddedAfterTheFirstGroupsLogEndsIsRestored(int added) throws IOException {
+        ship(cluster(1).setNextGroup(1), 100, 200);
+        ship(with(added, Group.Stage.SERVING), added, 300, 900);
+        if (added > 1) {
+            archive.putOnce(id(1) + "/groups/" + added, new byte[0]);
+        }
+
+        assertThat(latest().cut().time()).isEqualTo(at(900));
+        assertThat(latest().cut().groups()).containsOnlyKeys(0, added);
+        assertThat(latest().cut().behind()).isEqualTo(Map.of(0, at(200)));
+        assertThat(upTo(200).cut().groups()).containsOnlyKeys(0);
+
+        ship(restored(2, 1, 200), 1000, 1100);
+        assertThatThrownBy(this::latest).hasMessageContaining("may lack payments");
+    }
+
+    @Test
+    void aGroupThatWasRemovedAfterTheFirstGroupsLogEndsIsRestoredAsItClosed() throws IOException {
+        ship(with(1, Group.Stage.SERVING), 100, 200);
+        ship(with(1, Group.Stage.CLOSING), 1, 100, 900);
+        ship(cluster(1).setNextGroup(2), 1, 901, 902);
+
+        assertThat(latest().cut().time()).isEqualTo(at(900));
+        assertThat(latest().cut().groups()).containsOnlyKeys(0, 1);
+        assertThat(latest().cut().behind()).isEqualTo(Map.of(0, at(200)));
+        assertThat(latest().cut().needsRemovedGroups()).isFalse();
+    }
+
+    @Test
+    void aCutKnowsThatItNeedsTheLogOfAGroupWhichWasRemovedWhileAnotherWasBehind() throws IOException {
+        ClusterState.Builder after = with(1, Group.Stage.SERVING).setNextGroup(3);
+        ClusterState.Builder before =
+                after.clone().addGroups(Group.newBuilder().setId(2).setStage(Group.Stage.SERVING));
+        before.addSlotsBuilder().setLast(4095).setGroup(2);
+        after.addSlotsBuilder().setLast(4095).setGroup(1).setEpoch(1);
+        ship(before, 1, 100, 200);
+        ship(after, 100, 900);
+
+        assertThat(latest().cut().needsRemovedGroups()).isTrue();
+    }
+
     @Test
     void aGapInTheLogOfAnEarlierClusterDoesNotStopTheRestoreOfALaterOne() throws IOException {
         ship(cluster(1), 100, 150);
@@ -131,6 +175,12 @@ class CutChoiceTest {
         return ClusterState.newBuilder()
                 .setIdentity(Identity.newBuilder().setCluster(id))
                 .addGroups(Group.newBuilder().setStage(Group.Stage.SERVING));
+    }
+
+    private static ClusterState.Builder with(int group, Group.Stage stage) {
+        return cluster(1)
+                .setNextGroup(group + 1)
+                .addGroups(Group.newBuilder().setId(group).setStage(stage));
     }
 
     private static ClusterState.Builder restored(long id, long source, int cut) {

@@ -5,11 +5,13 @@ import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Origin;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.backup.ArchivedLog.Reach;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -29,7 +32,7 @@ import java.util.stream.LongStream;
  * is one if every group can be restored to it, and their leaders then agreed on which groups there are. Use it from one thread.
  */
 public final class ArchivedCluster {
-    /** It is never removed, so its views name the others. */
+    /** It is never removed, so its views name the others, as far as its log goes. */
     private static final int FIRST_GROUP = 0;
 
     private final ObjectStore store;
@@ -37,8 +40,12 @@ public final class ArchivedCluster {
     private final Map<Integer, ArchivedLog> logs = new HashMap<>();
     private final OptionalLong leftBehind;
 
-    /** A time that some groups have in common, and the oldest of their views. */
-    private record Meeting(long timeMs, ClusterState view, Map<Integer, Reach> reaches) {}
+    /** A time that some groups have in common, the oldest of their views, and where the logs of the others end. */
+    private record Meeting(long timeMs, ClusterState view, Map<Integer, Reach> reaches, Map<Integer, Reach> behind) {}
+
+    ArchivedCluster(ObjectStore store, long id) {
+        this(store, id, OptionalLong.empty());
+    }
 
     private ArchivedCluster(ObjectStore store, long id, OptionalLong leftBehind) {
         this.store = store;
@@ -55,7 +62,7 @@ public final class ArchivedCluster {
     public static List<ArchivedCluster> allIn(ObjectStore store) throws IOException {
         List<ArchivedCluster> all = new ArrayList<>();
         for (long id : GroupObjects.clustersIn(store)) {
-            all.add(new ArchivedCluster(store, id, OptionalLong.empty()));
+            all.add(new ArchivedCluster(store, id));
             for (Map.Entry<Long, Long> recovery :
                     new GroupObjects(store, id, FIRST_GROUP).recoveries().entrySet()) {
                 var left = new ArchivedCluster(store, id, OptionalLong.of(recovery.getKey()));
@@ -83,20 +90,16 @@ public final class ArchivedCluster {
 
     /** None unless it was restored. */
     public Optional<Origin> origin() throws IOException {
-        Optional<Reach> latest = log(FIRST_GROUP).reach(Long.MAX_VALUE);
-        return latest.isEmpty()
-                ? Optional.empty()
-                : Optional.of(view(FIRST_GROUP, latest.get()))
-                        .filter(ClusterState::hasOrigin)
-                        .map(ClusterState::getOrigin);
+        return lastView(FIRST_GROUP).filter(ClusterState::hasOrigin).map(ClusterState::getOrigin);
     }
 
-    /** The time of the last entry in the archive, for each group that the cluster last had. The epoch if it has none. */
+    /**
+     * The time of the last entry in the archive, for each group that the cluster had where the first group's log ends, or got
+     * later. The epoch if it has none.
+     */
     public SortedMap<Integer, Instant> ends() throws IOException {
-        Optional<Reach> latest = log(FIRST_GROUP).reach(Long.MAX_VALUE);
         SortedMap<Integer, Instant> ends = new TreeMap<>();
-        for (int group :
-                latest.isPresent() ? shapeOf(view(FIRST_GROUP, latest.get())).keySet() : Set.of(FIRST_GROUP)) {
+        for (int group : lastGroups()) {
             ends.put(
                     group,
                     Instant.ofEpochMilli(
@@ -105,36 +108,77 @@ public final class ArchivedCluster {
         return ends;
     }
 
-    /** The latest that all groups have in common, up to this time. */
-    public Optional<ArchivedCut> cut(Instant latest) throws IOException {
-        Optional<Meeting> meeting = meet(latest.toEpochMilli(), FIRST_GROUP, Set.of());
-        return meeting.isEmpty() ? Optional.empty() : Optional.of(cutOf(meeting.get(), Map.of()));
+    private Set<Integer> lastGroups() throws IOException {
+        ClusterState known = lastView(FIRST_GROUP).orElse(null);
+        if (known == null) {
+            return Set.of(FIRST_GROUP);
+        }
+        Set<Integer> groups = new TreeSet<>(shapeOf(known).keySet());
+        List<Integer> former = new Cluster(known).formerGroups();
+        Set<Integer> listed = GroupObjects.groupsIn(store, id);
+        // Earlier releases listed no groups, so the number after the last known one is tried as well.
+        int next = known.getNextGroup();
+        for (int group = 0; group < Placement.SLOTS; group++) {
+            if ((group <= next || listed.contains(group)) && !former.contains(group)) {
+                ClusterState its = lastView(group).orElse(null);
+                if (its != null && follows(its, known)) {
+                    groups.addAll(shapeOf(its).keySet());
+                    groups.add(group);
+                    next = Math.max(next, its.getNextGroup());
+                }
+            }
+        }
+        return groups;
     }
 
-    /** Of that cut, even if the log before it has a gap. */
-    public Optional<Instant> timeOfCut(Instant latest) throws IOException {
-        return meet(latest.toEpochMilli(), FIRST_GROUP, Set.of())
-                .map(meeting -> Instant.ofEpochMilli(meeting.timeMs()));
+    /** Either side of a recovery may have added groups. The recovered side's versions are far higher. */
+    private boolean follows(ClusterState view, ClusterState known) {
+        long incarnation = view.getIdentity().getIncarnation();
+        return view.getVersion() >= known.getVersion() && leftBehind.orElse(incarnation) == incarnation;
+    }
+
+    /** The latest that all groups have in common, up to this time. */
+    public Optional<ArchivedCut> cut(Instant latest) throws IOException {
+        return cutOf(meet(latest.toEpochMilli(), FIRST_GROUP, Map.of()));
     }
 
     /** Like {@link #cut}, but a group whose log ends well before the others' does not hold them back. */
     public Optional<ArchivedCut> fullestCut(Instant latest) throws IOException {
+        return cutOf(fullestMeeting(latest));
+    }
+
+    /** Of that cut, even if the log before it has a gap. */
+    public Optional<Instant> timeOfCut(Instant latest) throws IOException {
+        return fullestMeeting(latest).map(meeting -> Instant.ofEpochMilli(meeting.timeMs()));
+    }
+
+    private Optional<Meeting> fullestMeeting(Instant latest) throws IOException {
         SortedMap<Integer, Instant> ends = ends();
-        int anchor =
-                Collections.max(ends.entrySet(), Map.Entry.comparingByValue()).getKey();
         long timeMs = latest.toEpochMilli();
         // Who is behind depends on the cut's own time alone, so that asking for that time gives the same cut.
         for (Map<Integer, Reach> behind = behind(ends, timeMs); !behind.isEmpty(); behind = behind(ends, timeMs)) {
-            Optional<Meeting> others = meet(timeMs, anchor, behind.keySet());
+            Optional<Meeting> others = meetWithout(behind, ends.keySet(), timeMs);
             if (others.isEmpty()) {
                 break;
             }
             if (others.get().timeMs() == timeMs) {
-                return Optional.of(cutOf(others.get(), behind));
+                return others;
             }
             timeMs = others.get().timeMs();
         }
-        return cut(latest);
+        return meet(latest.toEpochMilli(), FIRST_GROUP, Map.of());
+    }
+
+    /** If the first group is behind, each other is tried as the anchor, since it may have come later or gone before. */
+    private Optional<Meeting> meetWithout(Map<Integer, Reach> behind, Set<Integer> groups, long timeMs)
+            throws IOException {
+        List<Meeting> meetings = new ArrayList<>();
+        for (int anchor : behind.containsKey(FIRST_GROUP) ? groups : Set.of(FIRST_GROUP)) {
+            if (!behind.containsKey(anchor)) {
+                meet(timeMs, anchor, behind).ifPresent(meetings::add);
+            }
+        }
+        return meetings.stream().max(Comparator.comparingLong(Meeting::timeMs));
     }
 
     private Map<Integer, Reach> behind(Map<Integer, Instant> ends, long timeMs) throws IOException {
@@ -147,8 +191,8 @@ public final class ArchivedCluster {
         return behind;
     }
 
-    /** The anchor's views name the groups. */
-    private Optional<Meeting> meet(long latestMs, int anchor, Set<Integer> leftOut) throws IOException {
+    /** The anchor's views name the groups, and it must be one of them. */
+    private Optional<Meeting> meet(long latestMs, int anchor, Map<Integer, Reach> behind) throws IOException {
         long timeMs = latestMs;
         for (Optional<Reach> first = log(anchor).reach(timeMs);
                 first.isPresent();
@@ -159,8 +203,12 @@ public final class ArchivedCluster {
             Map<Integer, Group.Stage> shape = shapeOf(oldest);
             Map<Integer, Reach> reaches = new TreeMap<>();
             long firstFromMs = first.get().chunk().fromMs();
+            if (!shape.containsKey(anchor)) {
+                timeMs = firstFromMs - 1;
+                continue;
+            }
             List<Integer> groups = shape.keySet().stream()
-                    .filter(group -> !leftOut.contains(group))
+                    .filter(group -> !behind.containsKey(group))
                     .toList();
             for (int group : groups) {
                 Reach reach = log(group).reach(first.get().timeMs()).orElse(null);
@@ -177,13 +225,19 @@ public final class ArchivedCluster {
                 }
             }
             if (reaches.size() == groups.size()) {
-                return Optional.of(new Meeting(timeMs, oldest, reaches));
+                return Optional.of(new Meeting(timeMs, oldest, reaches, behind));
             }
         }
         return Optional.empty();
     }
 
-    private ArchivedCut cutOf(Meeting meeting, Map<Integer, Reach> behind) throws IOException {
+    private Optional<ArchivedCut> cutOf(Optional<Meeting> meeting) throws IOException {
+        return meeting.isEmpty() ? Optional.empty() : Optional.of(cutOf(meeting.get()));
+    }
+
+    private ArchivedCut cutOf(Meeting meeting) throws IOException {
+        Map<Integer, Reach> behind = meeting.behind();
+        boolean needsRemoved = false;
         SortedMap<Integer, GroupRestore> groups = new TreeMap<>();
         SortedMap<Integer, Instant> earlier = new TreeMap<>();
         for (int group : shapeOf(meeting.view()).keySet()) {
@@ -192,6 +246,7 @@ public final class ArchivedCluster {
             OptionalInt witness = OptionalInt.empty();
             if (behind.containsKey(group)) {
                 earlier.put(group, Instant.ofEpochMilli(reach.timeMs()));
+                needsRemoved |= removalBetween(view(group, reach), meeting.view());
                 witness = OptionalInt.of(Collections.min(meeting.reaches().keySet()));
             }
             groups.put(
@@ -204,7 +259,21 @@ public final class ArchivedCluster {
                             meeting.view().getFoundingGroups(),
                             witness));
         }
-        return new ArchivedCut(Instant.ofEpochMilli(meeting.timeMs()), meeting.view(), groups, earlier);
+        return new ArchivedCut(Instant.ofEpochMilli(meeting.timeMs()), meeting.view(), groups, earlier, needsRemoved);
+    }
+
+    /** Whether, between these views, slots moved and a group was removed. */
+    private static boolean removalBetween(ClusterState then, ClusterState atCut) {
+        List<Integer> goneBefore = new Cluster(then).formerGroups();
+        var after = new Cluster(atCut);
+        return !then.getSlotsList().equals(atCut.getSlotsList())
+                && after.formerGroups().stream()
+                        .anyMatch(former -> after.group(former).isEmpty() && !goneBefore.contains(former));
+    }
+
+    private Optional<ClusterState> lastView(int group) throws IOException {
+        Optional<Reach> latest = log(group).reach(Long.MAX_VALUE);
+        return latest.isEmpty() ? Optional.empty() : Optional.of(view(group, latest.get()));
     }
 
     private static Map<Integer, Group.Stage> shapeOf(ClusterState view) {

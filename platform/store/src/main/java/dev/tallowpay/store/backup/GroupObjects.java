@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 /** One group's continuous backup in an archive. Each object's name ends with its SHA-256, which every read checks. */
 record GroupObjects(ObjectStore store, long cluster, int group) {
     private static final String CLUSTERS = "clusters";
+    private static final String GROUPS = "groups";
     private static final String HOURS = "hours";
     private static final String BASES = "bases";
     private static final String PIECES = "pieces";
@@ -39,6 +41,17 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
                 .toList();
     }
 
+    static Set<Integer> groupsIn(ObjectStore store, long cluster) throws IOException {
+        return store.list(groupsOf(cluster), "", Integer.MAX_VALUE).stream()
+                .filter(name -> name.matches("\\d{1,9}"))
+                .map(Integer::valueOf)
+                .collect(Collectors.toSet());
+    }
+
+    private static String groupsOf(long cluster) {
+        return HexFormat.of().toHexDigits(cluster) + "/" + GROUPS;
+    }
+
     static long hourOf(long timeMs) {
         return Duration.ofMillis(timeMs).toHours();
     }
@@ -46,6 +59,7 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     /** Call before adding a chunk that ends in this hour. Folders cannot be listed, so empty objects name them. */
     void addHour(long hour) throws IOException {
         store.putOnce(CLUSTERS + "/" + HexFormat.of().toHexDigits(cluster), new byte[0]);
+        store.putOnce(groupsOf(cluster) + "/" + group, new byte[0]);
         put(HOURS, Long.toString(hour), new byte[0]);
     }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 final class SlotWatch {
     private final RocksStateMachine state;
     private final Holdings holdings;
+    private final long cluster;
     private final BaseName base;
     private final LostSlots lost;
     private final Map<Integer, SlotCopy> found = new HashMap<>();
@@ -25,8 +26,9 @@ final class SlotWatch {
     private Slots kept = Slots.NONE;
     private Placement epochs;
 
-    SlotWatch(RocksStateMachine state, BaseName base, Slots watched, LostSlots lost) {
+    SlotWatch(RocksStateMachine state, long cluster, BaseName base, Slots watched, LostSlots lost) {
         this.state = state;
+        this.cluster = cluster;
         this.base = base;
         this.watched = watched;
         this.lost = lost;
@@ -73,6 +75,6 @@ final class SlotWatch {
     }
 
     private ArchivedState now() {
-        return new ArchivedState(holdings.number(), base, state.appliedIndex(), state.timeMs());
+        return new ArchivedState(cluster, holdings.number(), base, state.appliedIndex(), state.timeMs());
     }
 }

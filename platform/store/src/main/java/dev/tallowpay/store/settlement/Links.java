@@ -72,7 +72,11 @@ public final class Links {
                                 ? term
                                 : with(other).comparedTerm())
                         .toList(),
-                others().filter(other -> with(other).lostHistory()).boxed().toList(),
+                // A loss outlasts the group that told of it.
+                IntStream.range(0, shard.shards())
+                        .filter(other -> with(other).lostHistory())
+                        .boxed()
+                        .toList(),
                 others().filter(other -> with(other).otherLostHistory()).boxed().toList());
     }
 

@@ -49,11 +49,14 @@ class ArchivedSlotsTest {
     private final LoggedGroup target;
     private final String shopper;
     private final Slots slots;
+    private final ClusterState.Builder view =
+            ClusterState.newBuilder().setFoundingGroups(2).setNextGroup(2);
     private long nowMs = Duration.ofHours(500_000).toMillis();
     private int callsUntilAFailure = -1;
 
     ArchivedSlotsTest(@TempDir Path dir) throws Exception {
         this.dir = dir;
+        view.getIdentityBuilder().setCluster(1);
         root = Files.createDirectory(dir.resolve("archive"));
         archive = new FailingStore(ArchiveLocation.of(root).open(), () -> --callsUntilAFailure == 0);
         source = new LoggedGroup(dir.resolve("source"), 1, () -> nowMs);
@@ -81,6 +84,24 @@ class ArchivedSlotsTest {
 
         assertThat(recover(strictly()).left()).isTrue();
         assertThat(paid("first")).containsExactly("first");
+        assertThat(gain()).isEqualTo(-1);
+    }
+
+    @Test
+    void aRestoredClusterFindsASlotInItsOriginsLogUpToTheCut() throws Exception {
+        ship(source);
+        view.getIdentityBuilder().setCluster(2);
+        view.getOriginBuilder().setCluster(1).setTimeMs(nowMs + 1_000);
+        nowMs += 2_000;
+        pay(source, "later");
+        move();
+        shipWithABase(source);
+        settle(target, source);
+        target.ask(Build.acceptLoss());
+
+        recover(search(STRICT));
+
+        assertThat(paid("first", "later")).containsExactly("first");
         assertThat(gain()).isEqualTo(-1);
     }
 
@@ -201,9 +222,6 @@ class ArchivedSlotsTest {
 
     private ArchivedSlots search(Slots sought, Placement known, ArchivedSlots.Unreadable unreadable)
             throws IOException {
-        ClusterState.Builder view =
-                ClusterState.newBuilder().setFoundingGroups(2).setNextGroup(2);
-        view.getIdentityBuilder().setCluster(1);
         var wanted = new LostSlots(0, sought, known, standing(target).getResumedAfterMap());
         return new ArchivedSlots(archive, view.build(), wanted, dir.resolve("scratch"), unreadable);
     }

@@ -292,6 +292,7 @@ class ShippingTest {
                 .fullestCut(Instant.ofEpochMilli(nowMs))
                 .orElseThrow();
 
+        assertThat(GroupObjects.groupsIn(archive, 1)).containsOnly(0, 1);
         assertThat(cut.groups()).containsOnlyKeys(0, 1);
         for (var group : cut.groups().entrySet()) {
             Path state = dir.resolve("restored-" + group.getKey());

@@ -11,6 +11,7 @@ import static dev.tallowpay.store.state.Build.pull;
 import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Probe;
 import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.Receipts;
@@ -82,6 +83,36 @@ class LostHistoryTest {
                 }
             }
             goesOnOnceTheLossIsAccepted(shards, random);
+        }
+    }
+
+    @Test
+    void aLossIsReportedAfterItsOnlyWitnessHasBeenRemoved() throws IOException {
+        try (Scratch scratch = Scratch.create();
+                Replica first = new Replica(scratch.resolve("0"), 0, 2);
+                Replica second = new Replica(scratch.resolve("1"), 1, 2)) {
+            List<Replica> shards = List.of(first, second);
+            first.state().checkpoint(scratch.resolve("old"));
+            pay(shards, 0, new Random(1));
+            settle(shards);
+            first.state().restore(scratch.resolve("old"), () -> false);
+            first.beginTerm();
+            settle(shards);
+
+            Request.Builder removal = Request.newBuilder();
+            removal.getCommandBuilder()
+                    .getDetachBuilder()
+                    .setGroup(1)
+                    .setSettled(true)
+                    .setPlacement(new Placement(2)
+                            .with(new Placement(2).slotsOf(1), 0)
+                            .toBytes());
+            assertThat(first.ask(removal.build()).getInvalid()).isEmpty();
+
+            assertThat(first.decide(closeKey(OWNERS.getFirst(), "k"))).isEqualTo(Outcome.HISTORY_LOST);
+            assertThat(lostHistory(first)).isTrue();
+            first.ask(Build.acceptLoss());
+            assertThat(lostHistory(first)).isFalse();
         }
     }
 

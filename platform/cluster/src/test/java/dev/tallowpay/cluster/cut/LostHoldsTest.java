@@ -1,0 +1,46 @@
+package dev.tallowpay.cluster.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LostHoldsTest {
+    private final IOException failure = new IOException("store-1: no command list-held");
+    private final List<String> told = new ArrayList<>();
+    private final Cluster cluster;
+
+    LostHoldsTest(@TempDir Path dir) throws IOException {
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"),
+                "{base_port: 20000, gateway: {nodes: 1}, pricing: {nodes: 1}, ledger: {nodes: 1}, store: {nodes: 3}}");
+        cluster = Cluster.init(dir.resolve("cluster"), Topology.load(topology.toString()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void duringAnUpgradeAFailedSearchIsPutOffAndNeverGivenUp(boolean giveUp) throws IOException {
+        assertThat(new LostHolds(cluster, giveUp, told::add).doWithoutSearch(failure, true))
+                .isFalse();
+        assertThat(told).singleElement().asString().contains("once every node is upgraded");
+    }
+
+    @Test
+    void afterItOnlyTheOperatorGivesTheSearchUp() throws IOException {
+        assertThatThrownBy(() -> new LostHolds(cluster, false, told::add).doWithoutSearch(failure, false))
+                .isSameAs(failure);
+        assertThat(new LostHolds(cluster, true, told::add).doWithoutSearch(failure, false))
+                .isTrue();
+        assertThat(told).singleElement().asString().contains("stay held");
+    }
+}

@@ -12,3 +12,5 @@ A group's last uploads may also have a view that no longer names it. Such a view
 With that, `accept-loss` brought the slots back, but then failed: the removal ended under it, and it waited for that group's leader. It now begins the booking again if a group has gone. Only the script checks this part.
 
 **Tests.** `LostHistoryTest.aLossIsReportedAfterItsOnlyWitnessHasBeenRemoved`, `CutChoiceTest.aGroupThatWasRemovedAfterTheFirstGroupsLogEndsIsRestoredAsItClosed`, and the script of this name in `harness/finds`.
+
+**Left.** On three busy cores, one run of the script failed: a store leader refused a step of `accept-loss` as unavailable, and the command asked to be run again. The build before this fix did that once too. An election is the likely cause, but that was not shown.

@@ -106,8 +106,8 @@ def conservation(books: Books) -> Finding:
 
 
 def cursor_of(read: Call) -> int:
-    """A cursor is a position among the owner's events."""
-    return int(parse_qs(urlsplit(read.path).query).get("after", ["0"])[0])
+    """A cursor begins with a position among the owner's events."""
+    return int(parse_qs(urlsplit(read.path).query).get("after", ["0"])[0].partition("-")[0])
 
 
 def feeds(history: History, books: Books) -> Finding:

@@ -107,7 +107,8 @@ def _completeness(caller: Caller, party: str, pages: list[Json], feed: list[Json
     for index in reversed(range(len(feed))):
         earliest_after[index] = min(earliest_after[index + 1], feed[index]["time"])
     for page in pages:
-        through, earliest = page["complete_through"], earliest_after[int(page["next"])]
+        position = int(page["next"].partition("-")[0])
+        through, earliest = page["complete_through"], earliest_after[position]
         caller.note(through <= earliest, f"{party} after {page['next']}", through, earliest)
     latest = max(page["complete_through"] for page in pages)
     caller.note(latest > feed[0]["time"], f"{party}'s history", "complete in part", latest)

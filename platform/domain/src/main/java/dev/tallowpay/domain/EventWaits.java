@@ -90,7 +90,9 @@ public final class EventWaits {
         Awaited(Question question) {
             this.question = question;
             request = question.request;
-            empty = Events.newBuilder().setNext(request.getListEvents().getAfter());
+            empty = Events.newBuilder()
+                    .setNext(request.getListEvents().getAfter())
+                    .setNextDigest(request.getListEvents().getAfterDigest());
         }
 
         void isCompleteThrough(long timeMs) {

@@ -17,7 +17,7 @@ import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.Query;
 
 /**
- * Each party's events, one for every movement of its money. A cursor is an event's sequence, so a page costs the same however
+ * Each party's events, one for every movement of its money. A cursor has an event's sequence, so a page costs the same however
  * long the history is.
  */
 final class History {
@@ -32,7 +32,10 @@ final class History {
     void listEvents(Exchange exchange) {
         Page page = Trusted.parse(Page.parser(), exchange.view().operation());
         Query.Builder query = Query.newBuilder()
-                .setEvents(EventsQuery.newBuilder().setCursor(page.getAfter()).setLimit(page.getLimit()));
+                .setEvents(EventsQuery.newBuilder()
+                        .setCursor(page.getAfter())
+                        .setDigest(page.getAfterDigest())
+                        .setLimit(page.getLimit()));
         completeness.beforeRead(throughMs -> exchange.query(exchange.view().caller(), query, answer -> {
             var findings = new FieldReader(answer);
             if (!findings.seek(Answer.FINDINGS_FIELD_NUMBER)) {

@@ -11,6 +11,7 @@ import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Entry;
@@ -33,6 +34,7 @@ final class Orders {
         Page page = Trusted.parse(Page.parser(), exchange.view().operation());
         EventsQuery.Builder query = EventsQuery.newBuilder()
                 .setCursor(page.getAfter())
+                .setDigest(page.getAfterDigest())
                 .setLimit(page.getLimit() + LOOK_AHEAD)
                 .setNewestFirst(page.getNewestFirst())
                 .setOrdersOnly(true);
@@ -43,19 +45,26 @@ final class Orders {
         });
     }
 
-    /** A page that is full ends just before the first order that it has no room for. */
+    /** A page that has no room for all that was found ends at its last order. */
     private static FieldWriter writePage(FieldWriter out, Page page, Span found) {
+        long digest = FieldReader.integerOf(found, Events.NEXT_DIGEST_FIELD_NUMBER);
         int room = page.getLimit();
+        Span shown = Span.EMPTY;
         for (var order = new FieldReader(found); order.seek(Events.EVENTS_FIELD_NUMBER); room--) {
             if (room == 0) {
-                long sequence = FieldReader.integerOf(order.span(), Event.SEQUENCE_FIELD_NUMBER);
-                return out.integer(Events.NEXT_FIELD_NUMBER, page.getNewestFirst() ? sequence + 1 : sequence - 1)
-                        .integer(Events.MORE_FIELD_NUMBER, 1);
+                Event last = Trusted.parse(Event.parser(), shown);
+                return out.integer(Events.NEXT_FIELD_NUMBER, last.getSequence())
+                        .integer(Events.MORE_FIELD_NUMBER, 1)
+                        .integer(
+                                Events.NEXT_DIGEST_FIELD_NUMBER,
+                                digest == EventDigests.NONE ? digest : EventDigests.of(last.getEntry()));
             }
-            out.presentSpan(Events.EVENTS_FIELD_NUMBER, order.span());
+            shown = order.span();
+            out.presentSpan(Events.EVENTS_FIELD_NUMBER, shown);
         }
         return out.integer(Events.NEXT_FIELD_NUMBER, FieldReader.integerOf(found, Events.NEXT_FIELD_NUMBER))
-                .integer(Events.MORE_FIELD_NUMBER, FieldReader.integerOf(found, Events.MORE_FIELD_NUMBER));
+                .integer(Events.MORE_FIELD_NUMBER, FieldReader.integerOf(found, Events.MORE_FIELD_NUMBER))
+                .integer(Events.NEXT_DIGEST_FIELD_NUMBER, digest);
     }
 
     static void read(Exchange exchange) {

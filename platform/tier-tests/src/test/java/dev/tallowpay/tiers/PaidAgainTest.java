@@ -2,7 +2,10 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.Events;
+import dev.tallowpay.domain.Page;
 import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
@@ -136,6 +139,50 @@ class PaidAgainTest extends Shop {
         assertThat(reads)
                 .extracting(read -> world.ask(read).getRejection().getReason())
                 .containsOnly(Rejection.Reason.UNKNOWN_ORDER, Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    @Test
+    void aCursorIsVoidIfItsEventWasLostThoughAnotherHasItsSequence() throws IOException {
+        settle();
+        Events kept = world.ask(Calls.events(merchant, 0, 10)).getEvents();
+        Shard merchants = world.shards.getLast();
+        Shard.Rollback rollback = merchants.copyTo(folder.resolve("copy"));
+        place(buyTea("lost", 1, 100));
+        pay(100);
+        Events end = world.ask(Calls.events(merchant, 0, 10)).getEvents();
+        var lost = List.of(
+                end,
+                world.ask(readsAfter(end).getFirst()).getEvents(),
+                world.ask(Calls.orders(merchant, 0, 10)).getOrders(),
+                world.ask(Calls.orders(merchant, 0, 2)).getOrders());
+        assertThat(lost).extracting(Events::getNext).containsExactly(3L, 3L, 3L, 2L);
+        assertThat(lost)
+                .flatMap(this::readsAfter)
+                .noneMatch(read -> world.ask(read).hasRejection());
+
+        lose(merchants, rollback);
+        List.of("a", "b", "c").forEach(key -> place(buyTea(key, 1, 100)));
+        settle();
+
+        assertThat(lost)
+                .flatMap(this::readsAfter)
+                .extracting(read -> world.ask(read).getRejection().getReason())
+                .containsOnly(Rejection.Reason.UNKNOWN_CURSOR);
+        assertThat(world.ask(readsAfter(kept).getFirst()).getEvents().getEventsCount())
+                .isEqualTo(3);
+        assertThat(world.ask(Calls.events(merchant, 1, 10)).getEvents().getEventsCount())
+                .isEqualTo(3);
+    }
+
+    private List<Request.Builder> readsAfter(Events page) {
+        Page next = Page.newBuilder()
+                .setAfter(page.getNext())
+                .setAfterDigest(page.getNextDigest())
+                .setLimit(10)
+                .build();
+        return List.of(
+                Calls.events(merchant, 0, 10).setListEvents(next),
+                Calls.orders(merchant, 0, 10).setListOrders(next));
     }
 
     @Test

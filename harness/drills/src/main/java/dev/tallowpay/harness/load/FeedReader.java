@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads one owner's events to their end. A busy merchant has millions, so while the cursors count events, the pages ahead
- * are asked for at once. Such a guess is used only if the page before it names that very cursor, so the pages are those
+ * are asked for at once. Such a guess is used only if the page before it names that very place, so the pages are those
  * that reading one by one would give.
  */
 final class FeedReader {
@@ -41,7 +41,7 @@ final class FeedReader {
     private void ask(Cursor after, int count) {
         List<Cursor> cursors = new ArrayList<>(List.of(after));
         for (int ahead = 1; ahead < count; ahead++) {
-            cursors.add(new Cursor(Long.toString(Long.parseLong(after.text()) + (long) ahead * PAGE), 0));
+            cursors.add(new Cursor(Long.toString(Long.parseLong(placeOf(after.text())) + (long) ahead * PAGE), 0));
         }
         Body[] bodies = new Body[count];
         awaited = count;
@@ -60,7 +60,7 @@ final class FeedReader {
         Cursor next = cursors.getFirst();
         int used = 0;
         while (used < bodies.size()
-                && cursors.get(used).equals(next)
+                && samePlace(cursors.get(used), next)
                 && bodies.get(used).problem.isEmpty()) {
             Body page = bodies.get(used);
             onPage.accept(page);
@@ -69,7 +69,7 @@ final class FeedReader {
                 atEnd.accept(next);
                 return;
             }
-            if (next.equals(cursors.get(used++))) {
+            if (samePlace(next, cursors.get(used++))) {
                 pages.stuck(next);
                 return;
             }
@@ -77,8 +77,17 @@ final class FeedReader {
         ask(next, countsEvents(bodies.get(used - 1)) ? Math.min(MAX_AT_ONCE, used + 1) : 1);
     }
 
+    private static boolean samePlace(Cursor one, Cursor other) {
+        return placeOf(one.text()).equals(placeOf(other.text()));
+    }
+
+    /** Without the digest of its event, which cannot be guessed. */
+    private static String placeOf(String cursor) {
+        return cursor.replaceFirst("-.*", "");
+    }
+
     private static boolean countsEvents(Body page) {
         return page.events.size() == PAGE
-                && page.next.equals(Long.toString(page.events.getLast().getSequence()));
+                && placeOf(page.next).equals(Long.toString(page.events.getLast().getSequence()));
     }
 }

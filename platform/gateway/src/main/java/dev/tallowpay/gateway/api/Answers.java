@@ -153,7 +153,10 @@ final class Answers {
                 problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", _ -> {});
             case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this caller has no order with that id", _ -> {});
             case UNKNOWN_CURSOR ->
-                problem(Problem.INVALID_FIELD, "after lies beyond the end of this caller's history", _ -> {});
+                problem(
+                        Problem.INVALID_FIELD,
+                        "after lies beyond the end of this caller's history, or its event was lost; read again from the start",
+                        _ -> {});
             case ORDER_NOT_SETTLED ->
                 hinted(
                         refused(Problem.ORDER_NOT_SETTLED, true),

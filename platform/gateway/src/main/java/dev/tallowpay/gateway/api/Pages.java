@@ -113,7 +113,7 @@ final class Pages {
             json.endObject();
         }
         json.endArray();
-        json.member("next", Long.toString(page.getNext()));
+        json.member("next", new HistoryCursor(page.getNext(), page.getNextDigest()).spell());
         json.member("more", page.getMore());
     }
 }

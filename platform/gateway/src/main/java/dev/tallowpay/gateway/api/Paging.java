@@ -15,16 +15,18 @@ final class Paging {
 
     static Page.Builder history(Target target) throws BadRequest {
         Map<String, String> parameters = target.parameters();
-        long position = number(parameters, "after", 0);
-        if (position < 0) {
-            throw badCursor();
-        }
+        HistoryCursor after =
+                HistoryCursor.parse(parameters.getOrDefault("after", "")).orElseThrow(Paging::badCursor);
         boolean newestFirst = switch (parameters.getOrDefault("order", "")) {
             case "", "oldest" -> false;
             case "newest" -> true;
             default -> throw Problem.INVALID_FIELD.because("order must be oldest or newest");
         };
-        return Page.newBuilder().setAfter(position).setLimit(limit(parameters)).setNewestFirst(newestFirst);
+        return Page.newBuilder()
+                .setAfter(after.sequence())
+                .setAfterDigest(after.digest())
+                .setLimit(limit(parameters))
+                .setNewestFirst(newestFirst);
     }
 
     static ProductPage.Builder products(Target target) throws BadRequest {

@@ -26,6 +26,9 @@ public final class KnownCommands {
     /** From this one on, a stock begins a new count, buyers wait for reserved units, and lost holds can be restored. */
     public static final int STOCK_FORMAT = 5;
 
+    /** From this one on, cursors have digests, which the gateways of earlier releases refuse. */
+    public static final int CURSOR_FORMAT = 5;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 5;
 

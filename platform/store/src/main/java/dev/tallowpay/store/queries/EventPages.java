@@ -2,6 +2,7 @@ package dev.tallowpay.store.queries;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Events;
@@ -10,6 +11,7 @@ import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.recent.Past;
 import dev.tallowpay.store.table.Page;
@@ -21,14 +23,34 @@ record EventPages(Past past) {
     /** Entries can be long, so a page is read in steps until it is full. */
     private static final int STEP = 128;
 
+    /** Whether the cursor's event is among the owner's entries, and not one of a history that was lost. */
+    boolean hasCursor(Party owner, long entries, EventsQuery query) {
+        long sequence = query.getCursor();
+        if (Long.compareUnsigned(sequence, entries) > 0) {
+            return false;
+        }
+        return query.getDigest() == EventDigests.NONE
+                || (sequence > 0
+                        && query.getDigest()
+                                == EventDigests.of(
+                                        past.entries(owner, sequence, 1).getFirst()));
+    }
+
     /** @param entries how many the owner has. The cursor must be no higher */
-    Events read(Party owner, long entries, EventsQuery query) {
+    Events read(Party owner, long entries, EventsQuery query, int format) {
         boolean backwards = query.getNewestFirst();
         long start = backwards && query.getCursor() == 0 ? entries + 1 : query.getCursor();
         long left = backwards ? start - 1 : entries - start;
         List<Event> seen = look(owner, start, backwards, left, new Page<>(query.getLimit()));
-        return Events.newBuilder()
-                .addAllEvents(query.getOrdersOnly() ? ordersAmong(owner, seen) : seen)
+        boolean digested = query.hasDigest() && format >= KnownCommands.CURSOR_FORMAT;
+        Events.Builder page = Events.newBuilder();
+        if (digested) {
+            page.setNextDigest(
+                    seen.isEmpty()
+                            ? query.getDigest()
+                            : EventDigests.of(seen.getLast().getEntry()));
+        }
+        return page.addAllEvents(query.getOrdersOnly() ? ordersAmong(owner, seen) : seen)
                 .setNext(seen.isEmpty() ? query.getCursor() : seen.getLast().getSequence())
                 .setMore(seen.size() < left)
                 .build();

@@ -155,10 +155,10 @@ public final class Queries {
             }
             case EVENTS -> {
                 long entries = parts.accounts.get(owner, 0).sequence();
-                if (Long.compareUnsigned(query.getEvents().getCursor(), entries) > 0) {
+                if (!events.hasCursor(party, entries, query.getEvents())) {
                     return Answers.rejected(Rejection.Reason.UNKNOWN_CURSOR);
                 }
-                findings.setEvents(events.read(party, entries, query.getEvents()));
+                findings.setEvents(events.read(party, entries, query.getEvents(), group.getFormat()));
             }
             case FIND_CREDIT -> {
                 findings.setCreditFound(parts.past.hasCredit(party, query.getFindCredit()));

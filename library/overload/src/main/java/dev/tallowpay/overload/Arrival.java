@@ -26,6 +26,11 @@ public interface Arrival {
         return 0;
     }
 
+    /** The path that it would take if it arrived now. That differs once its data has moved. */
+    default int shardNow() {
+        return shard();
+    }
+
     /** Whether the request is a write with an idempotency key. */
     boolean keyed();
 

@@ -51,15 +51,32 @@ final class Backlog {
         return paths.get(arrival.shard());
     }
 
+    /** The path whose oldest goes before this attempt: its own, or for a first attempt one that has passed callers to its own. */
+    Path aheadOf(Attempt attempt) {
+        Path ahead = attempt.path;
+        if (attempt.kind == AttemptKind.FIRST && !ahead.queue.closed()) {
+            for (Path other : occupied) {
+                if (other.heirs.get(attempt.arrival.shard())
+                        && !other.queue.closed()
+                        && !other.blocked
+                        && other.queue.oldestNanos() > ahead.queue.oldestNanos()) {
+                    ahead = other;
+                }
+            }
+        }
+        return ahead;
+    }
+
     /** Where there is a queue, whoever can wait joins it or is refused. Says whether that was so. */
     boolean takes(Attempt attempt, long now) {
         Path path = attempt.path;
-        if (path.queue.size() == 0 || attempt.arrival.endsDoubt() || path.down(now)) {
+        Path ahead = aheadOf(attempt);
+        if (ahead.queue.size() == 0 || attempt.arrival.endsDoubt() || path.down(now)) {
             return false;
         }
-        Offer offer = offer(attempt, attempt.kind == AttemptKind.LATE);
+        Offer offer = offer(attempt, attempt.kind == AttemptKind.LATE || !ahead.equals(path));
         // One who is about to expire goes before a newcomer, who can still be refused in time.
-        if (offer == Offer.CANNOT_WAIT && !(attempt.kind == AttemptKind.FIRST && path.queue.urgent())) {
+        if (offer == Offer.CANNOT_WAIT && !(attempt.kind == AttemptKind.FIRST && ahead.queue.urgent())) {
             return false;
         }
         if (offer != Offer.WAITS) {
@@ -117,6 +134,7 @@ final class Backlog {
 
     private void enlist(Path path) {
         if (path.queue.size() == 1 && !occupied.contains(path)) {
+            path.heirs.clear();
             occupied.addLast(path);
         }
     }
@@ -173,6 +191,10 @@ final class Backlog {
         if (next == null) {
             spare.refund(payment);
             return;
+        }
+        int holder = next.arrival.shardNow();
+        if (holder != next.arrival.shard() && path.equals(next.path)) {
+            path.heirs.set(holder);
         }
         path.blocked = path.queue.closed();
         next.send(path.queue.closed() ? Origin.TRIAL : Origin.QUEUE, payment, now);

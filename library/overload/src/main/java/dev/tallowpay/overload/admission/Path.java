@@ -4,6 +4,7 @@ import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.WaitQueue;
 import java.time.Duration;
+import java.util.BitSet;
 
 /** The way to one shard: whether it is closed, and who waits for it. */
 final class Path {
@@ -14,6 +15,9 @@ final class Path {
     private static final long LONG_FAULT_NANOS = Duration.ofMillis(10_500).toNanos();
 
     final WaitQueue<Attempt> queue;
+
+    /** The shards that have taken over callers who are in its queue, and so the first attempts that would pay for them. */
+    final BitSet heirs = new BitSet();
 
     /** Sends that first attempts have paid for by joining the queue, and that the ceiling has held back. */
     int prepaid;

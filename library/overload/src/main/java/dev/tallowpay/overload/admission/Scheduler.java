@@ -44,7 +44,7 @@ final class Scheduler {
             sendOrRefuse(attempt, now);
         } else if (backlog.takes(attempt, now)) {
             if (kind == AttemptKind.FIRST) {
-                backlog.payForOldest(attempt.path, attempt.population, lines.heldRoom(), now);
+                backlog.payForOldest(backlog.aheadOf(attempt), attempt.population, lines.heldRoom(), now);
             }
         } else if (kind == AttemptKind.FIRST || kind == AttemptKind.REPEAT) {
             admitFirst(attempt, now);

@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +212,8 @@ final class Server {
                     marked && hint != null ? hint.ticket() : null,
                     arrivedAt,
                     new Deadline(arrivedAt + deadlineMillis * MILLI),
-                    () -> looks++);
+                    () -> looks++,
+                    () -> shard);
             if (now < knownFromMillis) {
                 long wait = (knownFromMillis - now) * MILLI;
                 controller.missed();
@@ -237,8 +239,14 @@ final class Server {
             @Nullable String ticket,
             long arrivedAt,
             Deadline deadline,
-            Runnable looked)
+            Runnable looked,
+            IntSupplier holder)
             implements Arrival {
+        @Override
+        public int shardNow() {
+            return holder.getAsInt();
+        }
+
         @Override
         public long arrivedAt() {
             looked.run();

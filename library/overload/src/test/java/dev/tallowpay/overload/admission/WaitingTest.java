@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
 import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Callers whose deadlines let them wait out a fault. Faults begin at 10 s. */
@@ -22,6 +24,35 @@ class WaitingTest {
 
         assertThat(server.busiestSecond()).isLessThanOrEqualTo(2400);
         assertThat(callers).allMatch(caller -> caller.servedFirstTime() && caller.waitedMillis() < 4_200);
+    }
+
+    @Test
+    void norDoesItIfAShardIsRemovedMeanwhile() {
+        assertNobodyIsOvertaken(slot -> slot % 2, slot -> 0);
+    }
+
+    @Test
+    void norDoesItIfShardsAreAddedMeanwhile() {
+        assertNobodyIsOvertaken(slot -> 0, slot -> slot % 4);
+    }
+
+    /** The slots go from one shard to the other just after a stall of 9 s. */
+    private static void assertNobodyIsOvertaken(IntUnaryOperator before, IntUnaryOperator after) {
+        var server = new Server();
+        List<Caller> callers = server.traffic(1000, 0, 60_000, caller -> caller.deadlineMillis = 21_000);
+        Consumer<IntUnaryOperator> place =
+                holder -> callers.forEach(caller -> caller.shard = holder.applyAsInt(Math.floorMod(caller.key, 1024)));
+        place.accept(before);
+        server.stall(10_000, 19_000);
+        server.at(19_500, () -> place.accept(after));
+        server.runUntil(60_000);
+
+        assertThat(server.busiestSecond()).isLessThanOrEqualTo(1200);
+        assertThat(callers.stream()
+                        .limit(50_000)
+                        .filter(caller -> !caller.servedFirstTime() || caller.waitedMillis() > 9_500)
+                        .count())
+                .isZero();
     }
 
     @Test

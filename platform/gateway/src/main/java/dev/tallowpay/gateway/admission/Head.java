@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Flow;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param caller a hash of the token's subject
  * @param arrivedAt the earliest moment at which all of the request could have reached this machine
  * @param tokenKey see {@link CallContext#tokenKey}
+ * @param holder gives the shard that has the caller's slot just now
  */
 public record Head(
         Flow flow,
@@ -27,7 +29,8 @@ public record Head(
         int number,
         long patienceNanos,
         @Nullable String ticket,
-        int tokenKey)
+        int tokenKey,
+        IntSupplier holder)
         implements Arrival {
     /** For a caller whom no token key has admitted. */
     public Head(
@@ -54,7 +57,13 @@ public record Head(
                 number,
                 patienceNanos,
                 ticket,
-                CallContext.NO_TOKEN_KEY);
+                CallContext.NO_TOKEN_KEY,
+                () -> shard);
+    }
+
+    @Override
+    public int shardNow() {
+        return holder.getAsInt();
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Placement;
 import java.util.Locale;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,11 @@ final class AttemptReader {
         Envelope.checkUnconditional(inbound, route.write());
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
         long caller = hashes.of(subject);
+        int slot = Placement.slotOf(subject);
+        IntSupplier holder = () -> placement.get().shardOfSlot(slot);
         Head head = new Head(
                 route.flow,
-                placement.get().shardOf(subject),
+                holder.getAsInt(),
                 intention(inbound, target, caller, key),
                 route.keyed,
                 route == Route.CLOSE_KEY,
@@ -64,7 +67,8 @@ final class AttemptReader {
                 number,
                 AttemptHeaders.patienceNanos(inbound),
                 AttemptHeaders.ticket(inbound),
-                token.keyVersion());
+                token.keyVersion(),
+                holder);
         return new Opened(inbound, target, subject, key, head);
     }
 

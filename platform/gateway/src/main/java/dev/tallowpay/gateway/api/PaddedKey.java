@@ -79,6 +79,7 @@ final class PaddedKey {
                 write.number(),
                 write.patienceNanos(),
                 write.ticket(),
-                write.tokenKey());
+                write.tokenKey(),
+                write.holder());
     }
 }

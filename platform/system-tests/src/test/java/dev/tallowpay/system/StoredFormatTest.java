@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.cut.Books;
 import dev.tallowpay.system.FormatSample.Exchange;
@@ -140,12 +141,19 @@ class StoredFormatTest {
         }
     }
 
+    /** A cursor that had no digest may have gained one. */
+    private static JsonNode asThen(JsonNode now, JsonNode then, String field) {
+        return field.equals("next") && !now.path(field).equals(then.path(field))
+                ? TextNode.valueOf(now.path(field).asText().replaceFirst("-[0-9a-f]{16}$", ""))
+                : now.path(field);
+    }
+
     /** Later versions may add fields, and a feed is complete through a later time. */
     private static void assertHolds(JsonNode now, JsonNode then, Exchange exchange) {
         if (then.isObject()) {
             then.properties().stream()
                     .filter(field -> !field.getKey().equals("complete_through"))
-                    .forEach(field -> assertHolds(now.path(field.getKey()), field.getValue(), exchange));
+                    .forEach(field -> assertHolds(asThen(now, then, field.getKey()), field.getValue(), exchange));
         } else if (then.isArray() && now.size() == then.size() && !then.isEmpty()) {
             for (int i = 0; i < then.size(); i++) {
                 assertHolds(now.path(i), then.get(i), exchange);

@@ -134,17 +134,25 @@ class Shop(Cluster):
         shutil.rmtree(self.dir, ignore_errors=True)
         shutil.rmtree(self.work, ignore_errors=True)
 
-    def nginx(self, change=lambda text: text):
-        """The shipped ops/nginx.conf with this cluster's addresses. Returns its port."""
-        port = free_port()
-        text = Path("ops/nginx.conf").read_text()
+    def with_gateways(self, shipped):
         text, lists = re.subn(
-            r"    server 127.0.0.1:8080(.*)\n    server 127.0.0.1:8081.*\n",
+            r" +server 127.0.0.1:8080(.*)\n +server 127.0.0.1:8081.*\n",
             "".join(f"    server {g}\\g<1>\n" for g in self.gateways),
-            text,
+            Path(shipped).read_text(),
         )
-        if not lists:
-            give_up("ops/nginx.conf no longer lists its two sample servers")
+        return text if lists else give_up(f"{shipped} no longer lists its two sample servers")
+
+    def nginx(self, change=lambda text: text, tls=False):
+        """The shipped ops/nginx.conf with this cluster's addresses, set up for TLS as its comments say. Returns its port."""
+        port = free_port()
+        text, relay = self.with_gateways("ops/nginx.conf"), ""
+        if tls:
+            moved = "127.0.0.1:8001", f"127.0.0.1:{free_port()}"
+            relay = "load_module /usr/lib/nginx/modules/ngx_stream_module.so;\n"
+            relay += self.with_gateways("ops/nginx-relay.conf").replace(*moved)
+            text = re.sub(r"# (proxy_ssl_|set \$)", r"\1", text.replace(*moved))
+            text = text.replace("proxy_pass http:", "proxy_pass https:")
+            text = text.replace("/path/to/cluster", str(self.dir))
         text = change(text.replace("127.0.0.1:8000", f"127.0.0.1:{port}"))
         folder = self.work / f"nginx-{port}"
         folder.mkdir()
@@ -153,7 +161,7 @@ class Shop(Cluster):
             for k in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         )
         (folder / "nginx.conf").write_text(
-            f"daemon off; pid {folder}/pid; error_log {folder}/error.log crit;\nevents {{ worker_connections 4096; }}\n"
+            f"{relay}daemon off; pid {folder}/pid; error_log {folder}/error.log crit;\nevents {{ worker_connections 4096; }}\n"
             f"http {{\naccess_log off;\n{temps}{text}\n}}\n"
         )
         self.spawn(

@@ -341,6 +341,31 @@ class BalancerRulesTest {
     }
 
     @Test
+    void aBodyThatIsTooLargeGetsItsProblemOverHttp2Too() throws Exception {
+        Shell.require("curl");
+        try (Nginx nginx = Nginx.start(
+                dir,
+                List.of(gateway(answering(200, "applied"))),
+                "access_log off;",
+                text -> text.replaceFirst("(listen \\S+);", "$1 http2;"))) {
+            // The length alone is refused, so no upload races with the answer.
+            Shell.Result answer = Shell.run(
+                    "curl",
+                    "-sSi",
+                    "--noproxy",
+                    "*",
+                    "--http2-prior-knowledge",
+                    "-HContent-Length: 2000000",
+                    "-dx",
+                    nginx.url());
+
+            assertThat(answer.ok())
+                    .startsWith("HTTP/2 413")
+                    .contains("outcome: refused", "\"code\":\"body_too_large\"");
+        }
+    }
+
+    @Test
     void whatNginxCannotServeOrStoreHasAnOutcomeToo() throws Exception {
         try (Nginx nginx = Nginx.start(dir, List.of(gateway(answering(200, "applied"))))) {
             Folders.delete(dir.resolve("body"));
@@ -424,13 +449,10 @@ class BalancerRulesTest {
         return List.of(Files.readAllLines(log).get(number).split(" : ", -1));
     }
 
-    /** Once its queue of two is full, it drops every SYN. */
     private String silent() throws IOException {
-        var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        sockets.add(port);
-        sockets.add(new Socket(port.getInetAddress(), port.getLocalPort()));
-        sockets.add(new Socket(port.getInetAddress(), port.getLocalPort()));
-        return "127.0.0.1:" + port.getLocalPort();
+        SilentMachine machine = SilentMachine.start();
+        sockets.add(machine);
+        return machine.address();
     }
 
     /** A port that this test holds, so that nobody else can listen on all its addresses. */

@@ -14,12 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +103,52 @@ class BalancerTest {
         }
     }
 
+    @Test
+    void withTlsRequestsWaitOutAFreezeOnFewDialsPastADeadMachineAndKeepTheirDeadlines() throws Exception {
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"), "opening_credit: 10\ngateway: 1\npricing: 1\nledger: 1\nstore: 3\ntls: true\n");
+        Shell.require("nginx");
+        try (TestCluster running = TestCluster.up(dir.resolve("d"), topology.toString());
+                SilentMachine dead = SilentMachine.start()) {
+            running.write("merchant:m", "PUT /v1/products/a", "price", "{\"price\":7}");
+            String token = running.control().token("shopper:ann", Duration.ofHours(1));
+            String gateway = running.gateway(0).url().getAuthority();
+            long pid = running.control().pid(running.gateway(0)).orElseThrow();
+            try (Nginx nginx = Nginx.startWithTls(dir, List.of(gateway, dead.address()), dir.resolve("d"))) {
+                Shell.run("kill", "-STOP", pid).ok();
+                var hurried = status(checkout(nginx.url(), token, "k").header("Deadline-Ms", "4000"));
+                var patient = Stream.generate(
+                                () -> status(HttpRequest.newBuilder(nginx.url().resolve("/readyz"))
+                                        .header("Deadline-Ms", "30000")))
+                        .limit(20)
+                        .toList();
+                // Longer than all of nginx's rounds would last, if each gave up on its handshakes.
+                TimeUnit.SECONDS.sleep(8);
+                Shell.run("kill", "-CONT", pid).ok();
+
+                assertThat(patient).map(CompletableFuture::join).containsOnly(200);
+                assertThat(hurried.join()).isEqualTo(504);
+                assertThat(running.balance("shopper:ann")).isEqualTo(10);
+                assertThat(Files.readAllLines(dir.resolve("tries.log")))
+                        .hasSizeGreaterThanOrEqualTo(patient.size())
+                        .allSatisfy(dials -> assertThat(dials.split(",? ", -1))
+                                .filteredOn(gateway::equals)
+                                .hasSizeLessThanOrEqualTo(2));
+            }
+        }
+    }
+
+    private CompletableFuture<Integer> status(HttpRequest.Builder request) {
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+                .thenApply(HttpResponse::statusCode);
+    }
+
+    private static HttpRequest.Builder checkout(URI balancer, String token, String key) {
+        return HttpRequest.newBuilder(balancer.resolve("/v1/checkouts"))
+                .headers("Authorization", "Bearer " + token, "Idempotency-Key", key)
+                .POST(HttpRequest.BodyPublishers.ofString(BODY));
+    }
+
     private void restart(TestCluster running, int gateway) {
         running.control().start(List.of(running.gateway(gateway)));
         Eventually.until("the gateway", () -> ready(running.gateway(gateway).url()));
@@ -113,10 +161,7 @@ class BalancerTest {
     }
 
     private int pay(URI balancer, String token, String key) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(balancer.resolve("/v1/checkouts"))
-                .headers("Authorization", "Bearer " + token, "Idempotency-Key", key)
-                .POST(HttpRequest.BodyPublishers.ofString(BODY))
-                .build();
+        HttpRequest request = checkout(balancer, token, key).build();
         for (int attempt = 1; ; attempt++) {
             HttpResponse<Void> answer = http.send(request, HttpResponse.BodyHandlers.discarding());
             long seconds = answer.headers().firstValueAsLong("Retry-After").orElse(0);

@@ -62,7 +62,10 @@ public final class Shell {
 
     /** Skips the test if the program is not installed, unless TALLOWPAY_REQUIRE_TOOLS is set, as it is in CI. */
     public static void require(String program) {
-        boolean installed = run("sh", "-c", "command -v \"$0\"", program).exitCode() == 0;
+        require(program, run("sh", "-c", "command -v \"$0\"", program).exitCode() == 0);
+    }
+
+    static void require(String program, boolean installed) {
         if (System.getenv("TALLOWPAY_REQUIRE_TOOLS") == null) {
             assumeTrue(installed, program + " is not installed");
         }

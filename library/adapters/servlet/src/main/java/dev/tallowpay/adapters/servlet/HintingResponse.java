@@ -141,8 +141,16 @@ final class HintingResponse extends HttpServletResponseWrapper {
         hintFor(getStatus());
     }
 
-    /** Up to this many more bytes of the body are about to be written. */
-    void beforeWrite(long bytes) {
+    /**
+     * Up to this many more bytes of the body are about to be written. Returns false if a refusal has gone in the body's
+     * place: over HTTP/2, Tomcat would send them beyond its length of 0.
+     */
+    boolean admitWrite(long bytes) {
+        ErrorPage held = progress.heldError;
+        if (held != null) {
+            // Jersey 3.1 writes a second answer before it throws.
+            progress.heldError = () -> sendAtOnce(SC_INTERNAL_SERVER_ERROR, held);
+        }
         sendHeldError();
         progress.writtenBytes += bytes;
         if (Trouble.ofHttpStatus(getStatus()) != null
@@ -150,6 +158,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
                         || containsHeader("Content-Length"))) {
             seal();
         }
+        return !progress.refusalSent;
     }
 
     @Override
@@ -292,7 +301,13 @@ final class HintingResponse extends HttpServletResponseWrapper {
         if (status == SC_INTERNAL_SERVER_ERROR && mayHoldError()) {
             super.setStatus(status);
             progress.heldError = page;
-        } else if (refuse(likelyTrouble(status))) {
+        } else {
+            sendAtOnce(status, page);
+        }
+    }
+
+    private void sendAtOnce(int status, ErrorPage page) throws IOException {
+        if (refuse(likelyTrouble(status))) {
             // As final as the error would have been. Jersey writes to an uncommitted response even after completing it.
             progress.refusalSent = true;
             super.flushBuffer();

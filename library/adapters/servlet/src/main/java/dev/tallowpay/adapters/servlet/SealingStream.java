@@ -17,27 +17,31 @@ final class SealingStream extends ServletOutputStream {
 
     @Override
     public void write(int value) throws IOException {
-        response.beforeWrite(1);
-        out.write(value);
+        if (response.admitWrite(1)) {
+            out.write(value);
+        }
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-        response.beforeWrite(length);
-        out.write(bytes, offset, length);
+        if (response.admitWrite(length)) {
+            out.write(bytes, offset, length);
+        }
     }
 
     @Override
     public void write(ByteBuffer bytes) throws IOException {
-        response.beforeWrite(bytes.remaining());
-        out.write(bytes);
+        if (response.admitWrite(bytes.remaining())) {
+            out.write(bytes);
+        }
     }
 
     @Override
     public void print(String text) throws IOException {
-        response.beforeWrite(
-                SealingWriter.MOST_BYTES_PER_CHAR * String.valueOf(text).length());
-        out.print(text);
+        if (response.admitWrite(
+                SealingWriter.MOST_BYTES_PER_CHAR * String.valueOf(text).length())) {
+            out.print(text);
+        }
     }
 
     @Override

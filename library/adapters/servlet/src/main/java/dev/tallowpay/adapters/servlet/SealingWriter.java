@@ -23,16 +23,18 @@ final class SealingWriter extends Writer {
             @SuppressWarnings("AnnotateFormatMethod")
             @Override
             public PrintWriter format(String format, Object... values) {
-                response.beforeWrite(HintingResponse.SURELY_BUFFERED_BYTES);
-                container.format(format, values);
+                if (response.admitWrite(HintingResponse.SURELY_BUFFERED_BYTES)) {
+                    container.format(format, values);
+                }
                 return this;
             }
 
             @SuppressWarnings("AnnotateFormatMethod")
             @Override
             public PrintWriter format(Locale locale, String format, Object... values) {
-                response.beforeWrite(HintingResponse.SURELY_BUFFERED_BYTES);
-                container.format(locale, format, values);
+                if (response.admitWrite(HintingResponse.SURELY_BUFFERED_BYTES)) {
+                    container.format(locale, format, values);
+                }
                 return this;
             }
 
@@ -52,8 +54,9 @@ final class SealingWriter extends Writer {
 
     @Override
     public void write(char[] text, int offset, int length) {
-        response.beforeWrite(MOST_BYTES_PER_CHAR * length);
-        out.write(text, offset, length);
+        if (response.admitWrite(MOST_BYTES_PER_CHAR * length)) {
+            out.write(text, offset, length);
+        }
     }
 
     @Override

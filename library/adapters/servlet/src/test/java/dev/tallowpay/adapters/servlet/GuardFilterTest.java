@@ -39,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.catalina.LifecycleException;
 import org.apache.catalina.startup.Tomcat;
+import org.apache.coyote.http2.Http2Protocol;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,7 @@ class GuardFilterTest {
         tomcat.setBaseDir(folder.toString());
         tomcat.setPort(0);
         tomcat.getConnector().setProperty("address", "127.0.0.1");
+        tomcat.getConnector().addUpgradeProtocol(new Http2Protocol());
         tomcat.addContext("", null)
                 .addServletContainerInitializer(
                         (classes, context) -> {
@@ -168,6 +170,7 @@ class GuardFilterTest {
                 "/refused-in-task",
                 "/refused-as-500",
                 "/refused-after-500",
+                "/refused-after-two-500s",
                 "/refused-as-problem",
                 "/refused-as-400",
                 "/refused-in-form",
@@ -182,6 +185,16 @@ class GuardFilterTest {
 
         assertBooked(response, 503);
         assertThat(response.headers().firstValue("Retry-Share")).isPresent();
+    }
+
+    @Test
+    void noBodyFollowsARefusalOverHttp2() throws Exception {
+        var request = HttpRequest.newBuilder(uri("/refused-after-two-500s")).version(HttpClient.Version.HTTP_2);
+        HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+
+        assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
+        assertBooked(response, 503);
+        assertThat(response.body()).isEmpty();
     }
 
     @Test
@@ -257,12 +270,15 @@ class GuardFilterTest {
     }
 
     private CompletableFuture<HttpResponse<String>> get(String path, String... header) {
-        var request = HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path));
+        var request = HttpRequest.newBuilder(uri(path));
         if (header.length > 0) {
             request.headers(header);
         }
         return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private URI uri(String path) {
+        return URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path);
     }
 
     private final class Application extends HttpServlet {
@@ -347,6 +363,14 @@ class GuardFilterTest {
                 }
                 case "/refused-after-500" -> {
                     response.sendError(500, "Request failed.");
+                    throw refusal;
+                }
+                case "/refused-after-two-500s" -> {
+                    call().failed();
+                    response.sendError(500, "Request failed.");
+                    response.setContentLength(6); // Jersey 3.1's default mapper answers too.
+                    response.setStatus(500);
+                    response.getOutputStream().print("failed");
                     throw refusal;
                 }
                 case "/refused-as-400" -> {

@@ -2,12 +2,14 @@ package dev.tallowpay.node.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.node.config.Tls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.CertificateBuilder.Algorithm;
 import io.netty.pkitesting.X509Bundle;
@@ -24,6 +26,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,13 +226,40 @@ class CertificateWatchTest {
         assertServes(watch, old);
     }
 
-    private static void assertServes(CertificateWatch watch, CertificateFile file) throws IOException {
-        SslContext device = SslContextBuilder.forClient()
-                .trustManager(file.certificate())
-                .endpointIdentificationAlgorithm(null)
+    @ParameterizedTest
+    @CsvSource({"rsa2048,TLSv1.2", "ecp256,TLSv1.2", "ed25519,TLSv1.3"})
+    void aGatewayShakesHands(Algorithm kind, String version) {
+        assertThatCode(() -> shakeHands(kind, version)).doesNotThrowAnyException();
+    }
+
+    /** Expected to fail: see journal/bugs/clients-ed25519-fails-tls-1-2.md. It passes for as long as the bug shows. */
+    @Test
+    @Tag("known-issue")
+    void anEd25519KeyStillFailsUnderTls12() {
+        assertThatExceptionOfType(SSLException.class)
+                .as("this known issue seems cured: move the case to aGatewayShakesHands")
+                .isThrownBy(() -> shakeHands(Algorithm.ed25519, "TLSv1.2"))
+                .withMessageContaining("internal_error");
+    }
+
+    private void shakeHands(Algorithm kind, String version) throws Exception {
+        KeyFiles own = issue("own", kind, 90);
+        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
+        SslContext device = deviceTrusting(CertificateFile.read(own.certificate()))
+                .sslProvider(SslProvider.JDK)
+                .protocols(version)
                 .build();
+        TrialHandshake.require(device, Objects.requireNonNull(watch.gateway()));
+    }
+
+    private static void assertServes(CertificateWatch watch, CertificateFile file) throws IOException {
+        SslContext device = deviceTrusting(file).build();
         assertThatCode(() -> TrialHandshake.require(device, Objects.requireNonNull(watch.gateway())))
                 .doesNotThrowAnyException();
+    }
+
+    private static SslContextBuilder deviceTrusting(CertificateFile file) {
+        return SslContextBuilder.forClient().trustManager(file.certificate()).endpointIdentificationAlgorithm(null);
     }
 
     private CertificateWatch watch(boolean isGateway, KeyFiles link, KeyFiles gateway) throws IOException {

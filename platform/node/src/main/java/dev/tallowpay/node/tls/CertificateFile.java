@@ -19,12 +19,15 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
 /** A chain of certificates in PEM. TLS libraries find what is wrong with one only in each handshake, and tell the peer. */
 public record CertificateFile(Path path, List<X509Certificate> chain) {
+    private static final Pattern BEGINNING = Pattern.compile("-BEGIN CERTIFICATE-");
+
     public static CertificateFile read(Path path) throws IOException {
         return new CertificateFile(path, Pem.chain(path));
     }
@@ -42,11 +45,12 @@ public record CertificateFile(Path path, List<X509Certificate> chain) {
                 .orElseThrow();
     }
 
-    /** The reader passes over a last block that has no end, as an interrupted copy leaves it. */
+    /** The reader passes over a last block that has no end, and one that begins on the line where another ends. */
     CertificateFile requireWhole() throws IOException {
         String text = Files.readString(path, StandardCharsets.ISO_8859_1);
-        if (text.lastIndexOf("-END CERTIFICATE-") < text.lastIndexOf("-BEGIN CERTIFICATE-")) {
-            throw new IOException("%s ends in the middle of a certificate".formatted(path));
+        if (BEGINNING.matcher(text).results().count() > chain.size()) {
+            throw new IOException(
+                    "a certificate in %s is cut off, or does not begin on a line of its own".formatted(path));
         }
         return this;
     }

@@ -151,6 +151,22 @@ class CertificateWatchTest {
     }
 
     @Test
+    void aChainThatLacksALineBreakBetweenItsBlocksIsNotTakenUp() throws Exception {
+        KeyFiles own = issue("own", Algorithm.ecp256, 90);
+        CertificateFile old = CertificateFile.read(own.certificate());
+        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
+        X509Bundle issuer = draft("issuer", Algorithm.ecp256, 100).buildSelfSigned();
+        X509Bundle leaf = draft("own", Algorithm.ecp256, 95).buildIssuedBy(issuer);
+        save("own", leaf);
+
+        Files.writeString(own.certificate(), leaf.getCertificatePEM().strip() + issuer.getCertificatePEM());
+        watch.renew();
+
+        assertThat(watch.facts().get("gateway_certificate_REFUSED")).contains("own.pem", "line of its own");
+        assertServes(watch, old);
+    }
+
+    @Test
     void theRestOfAChainIsReportedButStopsNoStart() throws Exception {
         X509Bundle intermediate = draft("intermediate", Algorithm.ecp256, 10).buildSelfSigned();
         KeyFiles own = save("own", draft("own", Algorithm.ecp256, 90).buildIssuedBy(intermediate));

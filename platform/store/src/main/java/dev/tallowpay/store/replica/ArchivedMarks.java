@@ -20,6 +20,9 @@ final class ArchivedMarks {
     /** An archive that is down must not stop checkouts, if the control group is a witness. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+    /** A share whose server is gone may never answer. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
     private static final ThreadFactory THREADS =
             Thread.ofPlatform().name("marks").daemon().factory();
 
@@ -31,6 +34,7 @@ final class ArchivedMarks {
     private boolean saving;
     private long readInTerm;
     private boolean justRead;
+    private boolean outOfReach;
 
     /** {@code replica} brings an event to the loop. */
     ArchivedMarks(MarkArchive archive, Loop loop, Executor replica) {
@@ -92,6 +96,8 @@ final class ArchivedMarks {
             return;
         }
         loop.after(PATIENCE, () -> replica.execute(() -> heard.accept(none)));
+        // Only until it has once answered, or a slow archive would outlast every leader's term.
+        loop.after(LONGEST_SILENCE, () -> outOfReach |= readInTerm == 0);
         THREADS.newThread(() -> {
                     if (!read(term, heard)) {
                         replica.execute(() -> heard.accept(none));
@@ -102,6 +108,11 @@ final class ArchivedMarks {
 
     boolean isUnread(long term) {
         return readInTerm < term && archive.exists();
+    }
+
+    /** Whether the latest read failed, or the first is overdue. */
+    boolean isOutOfReach() {
+        return outOfReach;
     }
 
     /** Only when it {@link #isDue}. */
@@ -115,10 +126,12 @@ final class ArchivedMarks {
             replica.execute(() -> {
                 heard.accept(latest);
                 readInTerm = Math.max(readInTerm, term);
+                outOfReach = false;
             });
             return true;
         } catch (IOException e) {
-            LOG.log(Level.WARNING, "Going on without the group''s mark from the archive: {0}", e.getMessage());
+            LOG.log(Level.WARNING, "Cannot read the group''s mark from the archive: {0}", e.getMessage());
+            replica.execute(() -> outOfReach = true);
             return false;
         }
     }

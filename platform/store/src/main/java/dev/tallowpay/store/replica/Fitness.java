@@ -8,7 +8,8 @@ record Fitness(
         ColdRequests cold,
         Intake intake,
         Delivery delivery,
-        Ticker ticker) {
+        Ticker ticker,
+        Probation probation) {
     private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
     /** Enough to hand over, and little enough to take over from a leader without room. */
@@ -25,7 +26,10 @@ record Fitness(
         if (applier.torn()) {
             return TORN_NANOS;
         }
-        if (applier.damaged() || !applier.progress().hasRoom() || reachability.cutOffFromATier()) {
+        if (applier.damaged()
+                || !applier.progress().hasRoom()
+                || reachability.cutOffFromATier()
+                || probation.lacksArchive()) {
             return WITHOUT_ROOM_NANOS;
         }
         boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode();

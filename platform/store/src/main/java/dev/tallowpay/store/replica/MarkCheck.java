@@ -100,9 +100,12 @@ final class MarkCheck {
                 && archive.isUnread(askedInTerm);
     }
 
-    /** Only for a leader in doubt. */
+    boolean archiveIsOutOfReach() {
+        return archive.isOutOfReach();
+    }
+
     void askArchiveAgain() {
-        if (needsArchive() && archive.isDue()) {
+        if (archive.isDue()) {
             archive.fetchAgain(askedInTerm, mark -> watermark.hear(entry(mark)));
         }
     }

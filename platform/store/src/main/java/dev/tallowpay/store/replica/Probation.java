@@ -131,9 +131,18 @@ final class Probation implements Service {
     void tick() {
         if (open.getAsBoolean() && markCheck.archiveIsDue() && trusted()) {
             markCheck.archiveMark();
-        } else if (markCheck.needsArchive() && inDoubt()) {
+        } else if (awaitsArchive() || lacksArchive()) {
             markCheck.askArchiveAgain();
         }
+    }
+
+    private boolean awaitsArchive() {
+        return markCheck.needsArchive() && inDoubt();
+    }
+
+    /** Whether, with this replica as leader, the group could wait in vain for an archive that another may reach. */
+    boolean lacksArchive() {
+        return markCheck.archiveIsOutOfReach() && (leads() ? awaitsArchive() : restarts.mayHaveLostWrites());
     }
 
     void confirm(Confirmation confirmation) {

@@ -189,12 +189,12 @@ public final class Replica implements Role {
         announcer = new Announcer(node, raft, peers, folder, labels::rebuilt, this::publishStatus);
         scrub = Scrub.of(applier, parityFiles, log, turns::post, metrics::scrubbed);
         ticker = new Ticker(loop);
-        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker);
         comparison = new Comparison(raft, peers, applier, intake, gate, reports, loop, metrics);
         var markArchive = new MarkArchive(archive);
         var marks = new ArchivedMarks(markArchive, loop, turns::post);
         probation = new Probation(
                 node, peers.self(), raft, watermark, marks, log::last, applier::status, intake::open, this::take);
+        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, probation);
         tickCommands = new Ticks(probation, peers.shard(), loop);
         console =
                 new StoreConsole(node, peers.shard(), probation, new Checkpoints(applier), archive, folder.snapshots());

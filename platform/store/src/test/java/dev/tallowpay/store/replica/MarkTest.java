@@ -129,13 +129,30 @@ class MarkTest {
     }
 
     @Test
+    void afterAColdStartItIsEnoughThatAFollowerGetsToTheArchive(@TempDir Path archive) throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            awaitAMissingArchive(shard);
+            long allHaveLed = shard.control.mark.getTerm() + shard.replicas().size();
+            eventually().until(() -> shard.leader().report().getLeader().getTerm() >= allHaveLed);
+
+            shard.archiveIn(archive, shard.others(shard.leader()).getFirst());
+
+            assertThat(write(shard, "next")).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    private void awaitAMissingArchive(TestShard shard) {
+        shard.archiveIn(copies.resolve("not mounted"));
+        writeAndMark(shard, "kept");
+        shard.control.markFromDisk = true;
+        restart(shard);
+        eventually().until(() -> awaited(shard).contains("archive"));
+    }
+
+    @Test
     void theOperatorEndsTheWaitForAnArchive() throws IOException {
         try (TestShard shard = new TestShard(folder)) {
-            shard.archiveIn(copies.resolve("not mounted"));
-            writeAndMark(shard, "kept");
-            shard.control.markFromDisk = true;
-            restart(shard);
-            eventually().until(() -> awaited(shard).contains("archive"));
+            awaitAMissingArchive(shard);
 
             shard.ask(ProbationTest.ACCEPT_LOSS);
 

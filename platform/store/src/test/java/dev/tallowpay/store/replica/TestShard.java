@@ -147,8 +147,19 @@ final class TestShard implements AutoCloseable {
     }
 
     void archiveIn(Path archive) {
-        new ArchiveSettings(new ArchiveLocation(archive.toString(), null, null, null), 0).addTo(spec);
+        archiveAt(archive).addTo(spec);
         publish();
+    }
+
+    /** Only this replica finds the archive there. */
+    void archiveIn(Path archive, TestReplica replica) {
+        ClusterState.Builder view = view().toBuilder();
+        archiveAt(archive).addTo(view.getSpecBuilder());
+        replica.follow(roster(), view.build());
+    }
+
+    private static ArchiveSettings archiveAt(Path archive) {
+        return new ArchiveSettings(new ArchiveLocation(archive.toString(), null, null, null), 0);
     }
 
     private void publish() {

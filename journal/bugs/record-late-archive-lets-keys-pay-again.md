@@ -11,6 +11,6 @@ A group without a mark does not wait, so a restored cluster starts although its 
 
 Always waiting was rejected: a control group that ran through the restart knows a later mark than the archive.
 
-**Cost.** Availability. A cold start while the archive is down serves only settled keys until the archive is back or an operator acts. So does a restart of two replicas of a group together with the control group's leader. Under a control leader of an earlier release, the wait is still 3 s.
+**Cost.** Availability. A cold start while the archive is down serves only settled keys until the archive is back or an operator acts. So does a restart of two replicas of a group together with [the control group's majority](store-control-election-makes-group-await-archive.md). Under a control leader of an earlier release, the wait is still 3 s.
 
 **Tests.** In `MarkTest`, `afterAColdStartNoSecondHistoryBeginsBeforeTheArchiveIsRead` and `theOperatorEndsTheWaitForAnArchive`, and the script of this name in `harness/finds`.

@@ -61,13 +61,19 @@ public final class Leadership {
     private long lookAt;
     private long marksAt;
 
-    public Leadership(Environment env) {
+    /** @param witnessed as by the leader before, if there was no break */
+    public Leadership(Environment env, List<Integer> witnessed) {
         this.env = env;
-        heard = new Observations(env.nanos());
+        heard = new Observations(env.nanos(), witnessed);
         absences = new Absences(heard);
         reconciler = new Reconciler(heard, absences);
         lookAt = env.now();
         marksAt = lookAt;
+    }
+
+    /** The store groups whose marks cannot have gone back with the control group's disks. */
+    public List<Integer> witnessed() {
+        return heard.witnessed();
     }
 
     /** Returns why the sender is not believed, or an empty string. */
@@ -188,7 +194,7 @@ public final class Leadership {
             int own = replica.getSeat().getGroup();
             Confirmation.Builder confirmation = Confirmation.newBuilder()
                     .setDoubt(doubt.token())
-                    .setMarkFromDisk(!heard.hasHadMark(own))
+                    .setMarkFromDisk(!witnessed().contains(own))
                     .setMark(StateMachine.markOf(cluster.state(), own));
             cluster.storeGroups(group ->
                             group.getId() != own && heard.leader(group.getId()).isPresent())

@@ -10,13 +10,14 @@ import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.LeaderReport;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.ReplicaReport;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,13 +36,14 @@ final class Observations {
     private final Map<String, Heard> agents = new TreeMap<>();
     private final Map<Integer, Heard> groupLeaders = new HashMap<>();
     private final Map<String, Long> hostHeardAt = new HashMap<>();
-    private final Set<Integer> marked = new HashSet<>();
+    private final Set<Integer> marked;
     /** By host, the other place from which somebody has spoken in its name. */
     private final Map<String, Heard> claims = new TreeMap<>();
 
     private ClusterState newestView = ClusterState.getDefaultInstance();
 
-    Observations(LongSupplier nanos) {
+    Observations(LongSupplier nanos, Collection<Integer> witnessed) {
+        marked = new TreeSet<>(witnessed);
         this.nanos = nanos;
         since = nanos.getAsLong();
     }
@@ -76,18 +78,19 @@ final class Observations {
     }
 
     private void hearLeader(int group, Heard heard) {
-        long term = heard.heartbeat().getReplica().getLeader().getTerm();
+        LeaderReport report = heard.heartbeat().getReplica().getLeader();
+        long term = report.getTerm();
         if (leader(group).filter(known -> known.getTerm() > term).isEmpty()) {
             groupLeaders.put(group, heard);
-            if (heard.heartbeat().getReplica().getLeader().hasMark()) {
+            if (report.hasMark() && report.getDoubt() == 0) {
                 marked.add(group);
             }
         }
     }
 
-    /** Whether the group has ever reported its mark to this leader. */
-    boolean hasHadMark(int group) {
-        return marked.contains(group);
+    /** The groups that have reported a mark to this leader, or to those that it follows without a break. */
+    List<Integer> witnessed() {
+        return List.copyOf(marked);
     }
 
     long now() {

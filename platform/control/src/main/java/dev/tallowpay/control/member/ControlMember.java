@@ -53,6 +53,7 @@ public final class ControlMember implements Replica {
     private final ViewCache cache;
     private final UnaryOperator<ByteString> wrap;
     private final Peers peers;
+    private final Witness witness;
     private final AppliedState applied;
     private final Raft raft;
     /** Ids of nodes, on an operator's word. */
@@ -76,7 +77,8 @@ public final class ControlMember implements Replica {
         int self = node.getSeat().getReplica();
         RaftConfig config = new RaftConfig(
                 self, SeatPlacement.founders(cluster.groupOf(node)), cluster.mayBegin(node), RaftConfig.PATIENCE);
-        peers = new Peers(env, contact, cache, self);
+        witness = new Witness(env.nanos());
+        peers = new Peers(env, contact, cache, self, this::witnessed);
         applied = new AppliedState(disk);
         raft = new Raft(config, disk.log(), applied.position(), applied.savedLineage(), peers, env.random());
         tickedAt = env.now();
@@ -86,11 +88,16 @@ public final class ControlMember implements Replica {
     public void tick() {
         // The silence that a paused leader finds when it wakes was its own.
         if (leadership != null && env.now() - tickedAt > 2 * HEARTBEAT_NANOS) {
-            leadership = new Leadership(env);
+            leadership = new Leadership(env, witness.groups());
         }
         tickedAt = env.now();
+        witness.hear(witnessed());
         peers.follow();
         raft.tick();
+    }
+
+    private List<Integer> witnessed() {
+        return leadership != null && isAwake() ? leadership.witnessed() : List.of();
     }
 
     public void receive(Envelope envelope) throws IOException {
@@ -123,7 +130,7 @@ public final class ControlMember implements Replica {
             pending = null;
         }
         if (raft.serving() && leadership == null) {
-            leadership = new Leadership(env);
+            leadership = new Leadership(env, witness.groups());
             ledTerm = raft.term();
         }
         if (leadership != null && pending == null && raft.serving() && raft.hasRoom() && isAwake()) {
@@ -155,6 +162,7 @@ public final class ControlMember implements Replica {
         if (!peers.admit(from, message)) {
             return;
         }
+        witness.hear(message.getWitnessedList());
         if (message.getWantsSnapshot()) {
             if (raft.admitted()) {
                 // A member that holds what a later term committed must first have entered that term.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +31,7 @@ final class Peers implements dev.tallowpay.raft.Host {
     private final Contact contact;
     private final ViewCache cache;
     private final int self;
+    private final Supplier<List<Integer>> witnessed;
     private final Map<Integer, Long> heardAt = new TreeMap<>();
 
     private ClusterState view = ClusterState.getDefaultInstance();
@@ -37,11 +39,12 @@ final class Peers implements dev.tallowpay.raft.Host {
     private Placement placement;
     private long askForSnapshotAt;
 
-    Peers(Environment env, Contact contact, ViewCache cache, int self) {
+    Peers(Environment env, Contact contact, ViewCache cache, int self, Supplier<List<Integer>> witnessed) {
         this.env = env;
         this.contact = contact;
         this.cache = cache;
         this.self = self;
+        this.witnessed = witnessed;
         askForSnapshotAt = env.now();
         placement = placementIn(cache.view());
         follow();
@@ -90,7 +93,8 @@ final class Peers implements dev.tallowpay.raft.Host {
         if (endpoint != null) {
             message.setIncarnation(view.getIdentity().getIncarnation())
                     .setSender(self)
-                    .setRecipient(to);
+                    .setRecipient(to)
+                    .addAllWitnessed(witnessed.get());
             env.send(endpoint, Envelope.newBuilder().setPeer(message));
         }
         return endpoint != null;

@@ -11,6 +11,7 @@ import dev.tallowpay.control.wire.LeaderReport;
 import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.ReplicaReport;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class ObservationsTest {
     private final Random random = new Random(1);
     private final Cluster cluster =
             new Cluster(Charters.found(Topologies.spec("a", 2, 3).build(), Keys.draw(random), 4, random));
-    private final Observations heard = new Observations(() -> 0);
+    private final Observations heard = new Observations(() -> 0, List.of());
 
     @Test
     void aLeaderIsAWitnessOnlyOfGroupsThatHaveGivenItTheirMark() {
@@ -26,8 +27,7 @@ class ObservationsTest {
         report(0, LeaderReport.newBuilder().setDoubt(1));
         report(1, LeaderReport.newBuilder().setDoubt(1));
 
-        assertThat(heard.hasHadMark(0)).isTrue();
-        assertThat(heard.hasHadMark(1)).isFalse();
+        assertThat(heard.witnessed()).containsExactly(0);
     }
 
     private void report(int group, LeaderReport.Builder report) {

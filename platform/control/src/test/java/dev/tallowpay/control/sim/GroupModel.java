@@ -44,6 +44,8 @@ final class GroupModel {
 
     final Map<Integer, Long> steadyAt = new HashMap<>();
 
+    boolean toldMarkFromDisk;
+
     private final Set<Integer> seated = new HashSet<>();
 
     private final Sim sim;
@@ -214,6 +216,7 @@ final class GroupModel {
         if (!replica.equals(leader) || doubt == 0 || confirmation.getDoubt() != doubt) {
             return;
         }
+        toldMarkFromDisk |= confirmation.getMarkFromDisk();
         if (!data.holds(confirmation.getMark())) {
             lacksHistory = true;
         } else if (confirmation.getLiveGroupsList().stream()

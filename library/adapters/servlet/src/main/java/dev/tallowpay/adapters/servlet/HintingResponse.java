@@ -122,6 +122,15 @@ final class HintingResponse extends HttpServletResponseWrapper {
         }
     }
 
+    /** Before the exception reaches the filter, Jersey 3.1 writes a second answer, and Spring resets the buffer. */
+    private void stopAwaitingException() {
+        ErrorPage held = progress.heldError;
+        if (held != null) {
+            progress.heldError = () -> sendAtOnce(SC_INTERNAL_SERVER_ERROR, held);
+            sendHeldError();
+        }
+    }
+
     @Override
     public boolean isCommitted() {
         return progress.heldError != null || super.isCommitted();
@@ -146,12 +155,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
      * place: over HTTP/2, Tomcat would send them beyond its length of 0.
      */
     boolean admitWrite(long bytes) {
-        ErrorPage held = progress.heldError;
-        if (held != null) {
-            // Jersey 3.1 writes a second answer before it throws.
-            progress.heldError = () -> sendAtOnce(SC_INTERNAL_SERVER_ERROR, held);
-        }
-        sendHeldError();
+        stopAwaitingException();
         progress.writtenBytes += bytes;
         if (Trouble.ofHttpStatus(getStatus()) != null
                 && (progress.writtenBytes >= Math.min(getBufferSize(), SURELY_BUFFERED_BYTES)
@@ -193,7 +197,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
     /** Every forward begins with this, and ends with the container closing the response. */
     @Override
     public void resetBuffer() {
-        sendHeldError();
+        stopAwaitingException();
         super.resetBuffer();
         progress.writtenBytes = 0;
         seal();

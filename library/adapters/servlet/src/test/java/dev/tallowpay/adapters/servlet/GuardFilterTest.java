@@ -171,6 +171,7 @@ class GuardFilterTest {
                 "/refused-as-500",
                 "/refused-after-500",
                 "/refused-after-two-500s",
+                "/refused-after-500-and-reset",
                 "/refused-as-problem",
                 "/refused-as-400",
                 "/refused-in-form",
@@ -371,6 +372,16 @@ class GuardFilterTest {
                     response.setContentLength(6); // Jersey 3.1's default mapper answers too.
                     response.setStatus(500);
                     response.getOutputStream().print("failed");
+                    throw refusal;
+                }
+                case "/refused-after-500-and-reset" -> {
+                    call().failed();
+                    response.sendError(500, "Request failed.");
+                    try {
+                        response.resetBuffer(); // As Spring does when an exception passes through it.
+                    } catch (IllegalStateException committed) {
+                        refusal.addSuppressed(committed);
+                    }
                     throw refusal;
                 }
                 case "/refused-as-400" -> {

@@ -8,6 +8,6 @@
 
 **Fix.** That location has no limit. It reads no body. The other error locations are reached only by requests that have passed the limit.
 
-**Test.** `BalancerRulesTest.aBodyThatIsTooLargeGetsItsProblemOverHttp2Too`.
+**Test.** `BalancerRulesTest.aBodyThatIsTooLargeGetsItsProblemOverHttp2Too`. It sends only the headers. Its first version used curl, which lost the answer to the reset of the stream in 1,187 of 3,000 runs on a busy machine.
 
 **Cost.** None.

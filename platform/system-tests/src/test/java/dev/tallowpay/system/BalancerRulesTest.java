@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallowpay.files.Folders;
+import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -342,26 +343,17 @@ class BalancerRulesTest {
 
     @Test
     void aBodyThatIsTooLargeGetsItsProblemOverHttp2Too() throws Exception {
-        Shell.require("curl");
         try (Nginx nginx = Nginx.start(
                 dir,
                 List.of(gateway(answering(200, "applied"))),
                 "access_log off;",
                 text -> text.replaceFirst("(listen \\S+);", "$1 http2;"))) {
-            // The length alone is refused, so no upload races with the answer.
-            Shell.Result answer = Shell.run(
-                    "curl",
-                    "-sSi",
-                    "--noproxy",
-                    "*",
-                    "--http2-prior-knowledge",
-                    "-HContent-Length: 2000000",
-                    "-dx",
-                    nginx.url());
+            FullHttpResponse answer = Http2Head.send(nginx.url(), 2_000_000);
 
-            assertThat(answer.ok())
-                    .startsWith("HTTP/2 413")
-                    .contains("outcome: refused", "\"code\":\"body_too_large\"");
+            assertThat(answer.status().code()).isEqualTo(413);
+            assertThat(answer.headers().get("Outcome")).isEqualTo("refused");
+            assertThat(answer.content().toString(UTF_8)).contains("\"code\":\"body_too_large\"");
+            answer.release();
         }
     }
 

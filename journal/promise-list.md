@@ -67,7 +67,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - S13 The locale changes nothing, and a clock set back freezes no merge or stop. [CHANGELOG]
 - S14 A checkout takes about 210 bytes (earlier 190), and a replica 2.5 times its heap (earlier 2.4). [deployment]
 - S15 Five replicas serve with two down, start with one down, and survive two old disks. [store]
-- S16 Archived payments answer as before. Checkouts need no archive. A local copy goes only once the object has been compared with it, and a bad object gives 503. [archive]
+- S16 Archived payments answer as before. Checkouts need no archive. A local copy goes only once the object has been compared with it, and a bad object gives 503. [archive] Since [a fix for keys that paid twice](bugs/record-late-archive-lets-keys-pay-again.md), the second sentence is broken after a cold start.
 
 ## Overload and time
 

@@ -77,6 +77,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A repair bred replicas if their start took longer than `repair_after`](core-repair-spawns-replicas-without-bound.md)
 - [A replica went on answering when it knew that a peer differed](store-disputed-replica-answers.md)
 - [No test showed that a watermark outlasts a power cut](store-watermark-outlasts-power-cut.md)
+- [A move makes no progress among frequent elections](move-never-ends-among-elections.md)
+- [A store's memory rose by 0.5 MiB a minute](store-memory-rises-in-a-soak.md)
 
 ## Histories under faults, and money
 
@@ -144,6 +146,10 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A dead archive stopped the freeing of all reservations](shop-dead-archive-blocks-fences.md)
 - [No call changed a hold without stranding the held units](shop-put-strands-held-units.md)
 - [One slow wait for reserved units timed out a crowd](shop-slow-wait-times-out-the-crowd.md)
+- [A cursor from lost history skips new events](core-lost-history-breaks-cursors.md)
+- [Nothing bounded the parcels that a ledger held](ledger-parcels-have-no-bound.md)
+- [Old data denied a paid order, and a good cursor](old-data-denies-orders-and-cursors.md)
+- [A shopper's order stayed `held` for good](shopper-stays-held-after-accept-loss.md)
 
 ## Backup and restore
 
@@ -175,6 +181,13 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A chunk that a restore does not need stops it](archive-needless-chunk-blocks-restore.md)
 - [A new replica takes a bare mount point for the archive](archive-new-replica-signs-bare-mount-point.md)
 - [Hosts that `recover` left behind spoil the continuous backup](archive-rival-timeline-after-recover.md)
+- [In the middle of an upgrade, accept-loss cannot book the loss](ops-accept-loss-mid-upgrade-cannot-book.md)
+- [A loss is hidden once the group that told of it is removed](ops-restore-after-removal-never-serves.md)
+- [A restore drops a group that was added while group 0 was behind](ops-restore-ignores-added-group.md)
+- [After a restore, accept-loss finds no copy of slots that the archive has](ops-restored-accept-loss-empties-slots.md)
+- [A second history began while the archive was out of reach](record-late-archive-lets-keys-pay-again.md)
+- [An election in the control group counted as a cold start](store-control-election-makes-group-await-archive.md)
+- [One host without the archive stopped its group after a cold start](store-leader-without-archive-stops-group.md)
 
 ## Shape, folders and keys
 
@@ -307,6 +320,10 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [The upgrade dropped settings that only a tier's own hosts had](ops-upgrade-drops-tier-settings.md)
 - [The newest data could not be put back after a `replace`](ops-put-back-after-replace-hangs.md)
 - [`replace` trusted a survivor that had not heard the watermark](ops-replace-races-watermark.md)
+- [Idle connections at an admin port blocked `/livez`](admin-idle-connections-block-probes.md)
+- [Nothing paged without gateways, and a group of five lost votes unreported](ops-alerts-miss-gateways-and-fifth-voter.md)
+- [`recover` brought a retired link key back](ops-recover-revives-link-key.md)
+- [`replace --host` left a cluster with two store hosts](replace-adds-second-store-host.md)
 
 ## The gateway and admission
 
@@ -378,6 +395,13 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Light traffic stayed with a failing peer](light-traffic-stayed-with-a-failing-peer.md)
 - [Old data gave final answers about what it lacked](old-data-gave-final-answers.md)
 - [A restore leaves hosts with two authorities, if only some have its key](restore-splits-the-authority.md)
+- [The line for the ceiling held the late refusals](ceiling-line-refuses-late.md)
+- [Waiters whose slots have moved expire while later checkouts are paid](core-removed-group-strands-waiters.md)
+- [Top-ups that waited out a stall passed the bound](record-waiting-top-ups-pass-the-bound.md)
+- [A page whose link dropped while it was idle lost its next checkout](shop-idle-link-blip-expires-next-checkout.md)
+- [A gateway's pause was forgotten for tokens that it had not seen](shop-new-tokens-pass-the-bound.md)
+- [A gateway's pause refused patient callers with new tokens](shop-pause-refuses-patient-new-tokens.md)
+- [A further member made a provider's key unusable, and a revocation did not](sign-in-further-members-drop-key.md)
 
 ## Under load
 
@@ -512,6 +536,17 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [On a slow link, idle long polls and first calls failed](clients-slow-link-fails-calls.md)
 - [Three ways in which the API behind nginx differed from the manual](nginx-differs-from-the-manual.md)
 - [nginx kept sending to a frozen gateway, and to a dead machine's idle connections](nginx-keeps-feeding-a-frozen-gateway.md)
+- [A refusal became a 500 when Spring forwarded to Jersey](api-spring-forward-to-jersey-gives-500.md)
+- [Closing an invalid write stayed `UNKNOWN` if another request had its key](clients-close-of-invalid-write-stays-unknown.md)
+- [A renewal put a half-written chain in force](clients-cut-certificate-chain-is-served.md)
+- [An Ed25519 certificate fails under TLS 1.2](clients-ed25519-fails-tls-1-2.md)
+- [Behind a forward proxy, the client stayed with a dead gateway](clients-forward-proxy-keeps-dead-gateway.md)
+- [With Jersey 3.1, a refusal became a 500](clients-jersey-3-refusal-becomes-500.md)
+- [A renewal dropped a certificate that began on another's last line](clients-joined-certificates-are-dropped.md)
+- [Over HTTP/2, nginx answered a large body with an HTML 500](clients-nginx-http2-large-body-loops.md)
+- [With TLS, nginx turned a short freeze into a storm of handshakes](clients-nginx-tls-handshake-storm.md)
+- [With TLS, nginx gave up on frozen gateways](clients-nginx-tls-loses-frozen-checkouts.md)
+- [A guard that only observes refused malformed headers](clients-observing-guard-refuses-malformed.md)
 
 ## The harness and the tests
 
@@ -531,3 +566,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Tests lost their ports](tests-lose-their-ports.md)
 - [The checker excused three things that break a promise](checker-excuses-too-much.md)
 - [Drill tests fail by chance: late refusals, and no goodput](drill-tests-fail-on-starved-cores.md)
+- [`flash-sale` sold out before most of its faults](flash-sale-sells-out.md)
+- [The test of late bodies met a pause](test-of-late-bodies-meets-a-pause.md)
+- [A stand-in answered before nginx had asked](test-stand-in-answers-before-the-request.md)
+- [A test counted files while a merge ran](tests-count-files-during-a-merge.md)
+- [A test gave a new HTTP client 200 ms to dial](tests-gave-a-dial-200-ms.md)
+- [The load generator's mock gateway took only 100 streams](tests-mock-gateway-takes-few-streams.md)

@@ -87,3 +87,15 @@ This time the release lost as many shoppers. But each run of the fixes had a hig
 | 00d81ec3 | **fail**, pass, **fail** | 206,240, 221,652, 229,176 | 22.9, 19.3, 20.6 | 70, 66, 65 |
 
 In each pair the fixes found less capacity, by 2 to 12%, and took more CPU. The comparison on 33feaace did not show that.
+
+## Crashes at the peak, on aff9efc8
+
+80,000 checkouts a second on `compact`, from 500,000 shoppers with deadlines of 30 s. All gateways, then the store's leaders, and then every node crashed for 4 s, a minute apart. The two commits ran alternately on 32 cores of their own.
+
+| Commit | Verdicts | CPU-µs a request | Back after the gateways (s) | Back after every node (s) | Worst refusal p99 (ms) |
+|---|---|---|---|---|---|
+| 1120b0c4 | **fail**, **fail**, pass | 188, 170, 176 | 8.3, 0.6, 0.6 | 7.1, 2.4, 2.4 | 83, 32, 43 |
+| aff9efc8 | pass, **fail**, pass | 173, 172, 170 | 0.5, 0.5, 0.5 | 2.5, 2.3, 2.7 | 11, 22, 34 |
+
+No cost of format 5 and its fixes shows. `recovery` held in all six. The first failure was of the scenario's own limits, while the host withheld CPU.
+The other two seem to be of `amplification`, but only the end of their reports was kept, so the figure is not known. Passing runs reached 1.18x. In all six, 99.9% of first attempts were not good again before the run ended.

@@ -13,4 +13,4 @@ With that, `accept-loss` brought the slots back, but then failed: the removal en
 
 **Tests.** `LostHistoryTest.aLossIsReportedAfterItsOnlyWitnessHasBeenRemoved`, `CutChoiceTest.aGroupThatWasRemovedAfterTheFirstGroupsLogEndsIsRestoredAsItClosed`, and the script of this name in `harness/finds`.
 
-**Left.** On three busy cores, one run of the script failed: a store leader refused a step of `accept-loss` as unavailable, and the command asked to be run again. The build before this fix did that once too. An election is the likely cause, but that was not shown.
+On busy cores the script also showed [another bug](accept-loss-ends-at-an-election.md).

@@ -6,6 +6,7 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Answer;
@@ -168,9 +169,11 @@ public final class AcceptedLoss {
     }
 
     private long bookOnce() throws IOException {
-        settledBooks();
-        stocktaking.run();
-        boolean whole = new LostHolds(cluster, giveUp, report).restore();
+        boolean whole = acrossElections(() -> {
+            settledBooks();
+            stocktaking.run();
+            return new LostHolds(cluster, giveUp, report).restore();
+        });
         long bookings = ask(
                         "query",
                         Query.newBuilder()
@@ -202,7 +205,11 @@ public final class AcceptedLoss {
 
     private Answer ask(String command, Message request) throws IOException {
         int group = Placement.of(cluster.slotTable()).shardOf(ACCOUNT);
-        return new Groups(cluster).ask(group, command, request);
+        return acrossElections(() -> new Groups(cluster).ask(group, command, request));
+    }
+
+    private static <T> T acrossElections(Patience.Step<T> step) throws IOException {
+        return new Patience(Clock.SYSTEM, LockSupport::parkNanos).acrossElections(step);
     }
 
     /** A rolled-back outbox holds credits that have arrived long since, and they count twice until it hears so. */

@@ -127,9 +127,14 @@ public final class Groups {
 
     /** Has the group's leader put a command through its log. Throws if the store turns it down. */
     Answer write(int group, String... words) throws IOException {
-        try (ConsoleClient console = consoles.connect(leader(group), WRITE_PATIENCE)) {
-            return taken(group, words[0], Answer.parseFrom(console.ask(words)));
+        Slot leader = leader(group);
+        byte[] answer;
+        try (ConsoleClient console = consoles.connect(leader, WRITE_PATIENCE)) {
+            answer = console.ask(words);
+        } catch (IOException e) {
+            throw new LeaderFailure(new NodeFailure(leader, e));
         }
+        return taken(group, words[0], Answer.parseFrom(answer));
     }
 
     static Answer taken(int group, String command, Answer answer) throws IOException {
@@ -173,8 +178,7 @@ public final class Groups {
                 .filter(replica -> replica.is("leader"))
                 .max(Comparator.comparingLong(
                         replica -> replica.facts().path("term").asLong()))
-                .orElseThrow(
-                        () -> new IOException("no leader of store group " + group + " answers; is the cluster up?"));
+                .orElseThrow(() -> new LeaderFailure(group));
     }
 
     private Stream<Replica> of(int group) {

@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Clock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** One deadline for all the attempts of a command, whatever makes them fail. Work that is not timed has a few tries. */
 final class Patience {
@@ -30,11 +31,25 @@ final class Patience {
 
     /** Throws the first failure after the deadline or the last try, or a {@link LastingFailure} at once. */
     <T> T repeat(Step<T> attempt) throws IOException {
+        return repeat(attempt, failure -> !(failure instanceof LastingFailure));
+    }
+
+    /** Repeats only after a {@link LeaderFailure}. The deadline runs from the first, however long the work was until then. */
+    <T> T acrossElections(Step<T> attempt) throws IOException {
+        try {
+            return attempt.run();
+        } catch (LeaderFailure first) {
+            giveUpAt = clock.nanos() + LIMIT.toNanos();
+            return repeat(attempt, LeaderFailure.class::isInstance);
+        }
+    }
+
+    private <T> T repeat(Step<T> attempt, Predicate<IOException> mayPass) throws IOException {
         while (true) {
             try {
                 return attempt.run();
             } catch (IOException e) {
-                if (e instanceof LastingFailure || uncountedTries >= UNCOUNTED_TRIES || clock.nanos() - giveUpAt >= 0) {
+                if (!mayPass.test(e) || uncountedTries >= UNCOUNTED_TRIES || clock.nanos() - giveUpAt >= 0) {
                     throw e;
                 }
                 sleepNanos.accept(REST.toNanos());

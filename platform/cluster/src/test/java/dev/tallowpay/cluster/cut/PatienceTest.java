@@ -51,6 +51,35 @@ class PatienceTest {
         assertThat(now).isZero();
     }
 
+    @Test
+    void anElectionAfterAnHourOfWorkCostsOnlyTime() throws IOException {
+        Duration elected = Duration.ofHours(1).plusSeconds(59);
+
+        assertThat(patience.acrossElections(() -> leaderlessFromAnHourTo(elected)))
+                .isEqualTo(elected);
+    }
+
+    @Test
+    void aLeaderIsAwaitedForAMinute() {
+        assertThatThrownBy(() -> patience.acrossElections(() -> leaderlessFromAnHourTo(Duration.ofDays(1))))
+                .isInstanceOf(LeaderFailure.class);
+        assertThat(now).hasMinutes(61);
+    }
+
+    @Test
+    void whatNoElectionMendsIsToldAtOnce() {
+        assertThatThrownBy(() -> patience.acrossElections(() -> failBefore(Duration.ofSeconds(1))))
+                .hasMessage("refused at PT0S");
+    }
+
+    private Duration leaderlessFromAnHourTo(Duration end) throws IOException {
+        now = now.isZero() ? Duration.ofHours(1) : now;
+        if (now.compareTo(end) < 0) {
+            throw new LeaderFailure(0);
+        }
+        return now;
+    }
+
     private Duration failBefore(Duration end) throws IOException {
         if (now.compareTo(end) < 0) {
             throw new IOException("refused at " + now);

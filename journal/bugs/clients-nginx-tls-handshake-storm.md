@@ -18,3 +18,5 @@ One run each, on a busy machine, with 30,000 checkouts from the freeze on:
 | No TLS | 20, refused | 0 | 1.3 s |
 
 The median was 0.01 s before the freeze. Its slow return, also without TLS, was not traced.
+
+**The fix may be partial.** A model-run check ran the same case once more with the relay, on three cores that other tests were using too. 11,217 checkouts ended `unknown` and 2,102 were refused, and only 54% were applied 31 to 36 s after the thaw. Without TLS, none was lost, but the machine was less busy by then: the median before the freeze was under 0.01 s, against 0.05 s. The cause was not traced.

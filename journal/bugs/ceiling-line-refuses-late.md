@@ -28,7 +28,7 @@ Seed 55 has 1.269x with and without these changes, at the end of a 10 s hold of 
 
 All ran on 8 cores that other work also used, at load averages of 55 to 165 on 32 cores. 7c0eb959 has none of the fixes, and 2e489b989 has the two above.
 f1a91689b and 27954f441 also refuse at once while nothing answers (`SpareTest.aServerThatOpensInAStallRefusesInTime`).
-A model-run check made the last six runs in turn. An idle cluster shared the cores in the last four. One more run of 7c0eb959 was stopped unfinished.
+A model-run check made the last seven runs in turn. An idle cluster shared the cores in the last five.
 
 Each cell has the refusals' p99 in ms, and then the recovery in seconds. "None" means that the round ended without it.
 
@@ -43,6 +43,7 @@ Each cell has the refusals' p99 in ms, and then the recovery in seconds. "None" 
 | 27954f441 | 2 | these | 514, none | 677, none | 1,337, none | 40 | failed |
 | 7c0eb959 | 2 | these | 184, 4.7 | 1,886, 9.4 | 1,860, 9.6 | 0 | failed |
 | 27954f441 | 2 | these | 228, 7.6 | 1,409, none | 1,863, 10.4 | 8 | failed |
+| 7c0eb959 | 2 | these | 74, 2.7 | 1,601, 15.9 | 1,395, 9.6 | 0 | void |
 
 On f1a91689b a second cluster was under load during `blackout` and `rotten-disks`, which had 1,482 ms and no recovery.
 The first two runs of 27954f441 had 1.21x and 1.29x at the gateways, in three windows that the audit judged void. 7c0eb959 had no such window.

@@ -55,7 +55,7 @@ final class Attempt implements Send, WaitQueue.Waiter {
         payment = paid;
         sentAt = now;
         inFlight = true;
-        traffic.spare().sent();
+        traffic.spare().sent(now);
         job.send(this);
     }
 

@@ -103,6 +103,11 @@ final class SpareAccount {
     private long answeredSentAt;
     private long idleTicks;
 
+    /** The first send after the latest answer, or else that answer. Before the first answer, the server's start. */
+    private long awaitedSince;
+
+    private boolean answerCameLast;
+
     /** A first attempt here counts as one. */
     private long ticksSinceTrial;
 
@@ -120,6 +125,7 @@ final class SpareAccount {
         this.loans = new Loans(marked, unmarked, fleet, allClasses);
         this.answeredAt = now;
         this.answeredSentAt = now;
+        this.awaitedSince = now;
         this.ownShare = share;
         this.share = share;
         this.ceiling = new Ceiling(marked, unmarked, reads, now);
@@ -384,15 +390,17 @@ final class SpareAccount {
 
     /** The same, for so long that whoever waits would have been refused by now. So it is until a new server's first answer. */
     boolean longUnanswered(long now) {
-        return inFlight >= IDLE_MISSING && now - answeredAt > Scheduler.QUICK_NANOS;
+        return inFlight >= IDLE_MISSING && now - awaitedSince > Scheduler.QUICK_NANOS;
     }
 
     void metClosedPath() {
         metClosedPath = true;
     }
 
-    void sent() {
+    void sent(long now) {
         inFlight++;
+        awaitedSince = answerCameLast ? now : awaitedSince;
+        answerCameLast = false;
     }
 
     void ended() {
@@ -403,6 +411,8 @@ final class SpareAccount {
     void answered(long readyAt, long sentAt, long landedAt, long now) {
         metClosedPath = false;
         answeredAt = now;
+        awaitedSince = now;
+        answerCameLast = true;
         answeredSentAt = sentAt - answeredSentAt > 0 ? sentAt : answeredSentAt;
         overdue.landed(readyAt, sentAt, landedAt);
         overdue.answered(now - readyAt);

@@ -160,6 +160,23 @@ class SpareTest {
         assertThat(callers).anyMatch(caller -> caller.reason == Reason.STALLED);
     }
 
+    /** No answer comes between two batches, since no call is out. */
+    @ParameterizedTest
+    @CsvSource({"1000,200,10", "2000,100,5", "4000,150,2"})
+    void batchesUnderTheCeilingDoNotPassForAStall(int perSecond, int periodMillis, int answerMillis) {
+        server.answersAt = time -> time + answerMillis;
+        server.traffic(perSecond, 0, 10_000, caller -> {});
+        List<Caller> callers = new ArrayList<>();
+        for (int at = 12_000; at < 17_000; at += periodMillis) {
+            callers.addAll(
+                    server.traffic(perSecond * periodMillis / 2, at, at + 1, caller -> caller.returnsMillis = -1));
+        }
+        server.runUntil(19_000);
+
+        assertThat(callers.stream().filter(Caller::servedFirstTime).count()).isEqualTo(callers.size());
+        assertThat(callers).as("the ceiling is on").anyMatch(caller -> caller.waitedMillis() > 20);
+    }
+
     /** The callers of the other shard keep the line for the ceiling from ever being empty. */
     @Test
     void whoeverAHiccupTurnsBackUnderTheCeilingIsServedBeforeNewcomers() {

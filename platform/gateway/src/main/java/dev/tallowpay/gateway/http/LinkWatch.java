@@ -44,6 +44,9 @@ final class LinkWatch {
     private static final int MOST_CREDIT = 40 * REQUESTS_PER_PING;
     private static final int BUSY_CREDIT = MOST_CREDIT / 4;
 
+    /** A shorter gap does not end a row of requests. */
+    private static final long REST_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final Clock clock;
     private final BiConsumer<Duration, Runnable> timer;
     private final Runnable ping;
@@ -53,6 +56,7 @@ final class LinkWatch {
     private long requestAt;
     private long inputAt;
     private int credit;
+    private int inARow;
     private boolean watching;
     private boolean pinged;
     private long pingedAt;
@@ -96,6 +100,7 @@ final class LinkWatch {
             lookAfter(PERIOD);
         }
         credit = watching ? Math.min(credit + 1, MOST_CREDIT) : 0;
+        inARow = inputAt - requestAt < REST_NANOS ? Math.min(inARow + 1, BUSY_CREDIT) : 1;
         requestAt = inputAt;
         pinged = false;
         reached = false;
@@ -125,7 +130,7 @@ final class LinkWatch {
             onAlive.accept(pingedAt);
         }
         // A page's few calls are followed by a rest. A PING that is lost in it would date and delay the next call.
-        boolean devicesBurst = quiet && !pinged && credit < BUSY_CREDIT && !shared.getAsBoolean();
+        boolean devicesBurst = quiet && !pinged && Math.max(credit, inARow) < BUSY_CREDIT && !shared.getAsBoolean();
         watching = !cutOff && !devicesBurst && !(quiet && pinged && credit < REQUESTS_PER_PING);
         hurried = false;
         if (watching && quiet) {

@@ -130,6 +130,32 @@ class LinkWatchTest {
     }
 
     @Test
+    void soIsOneWhoKeepsCallingWithShortBreaks() {
+        callInPairs(Duration.ofMillis(600));
+        delivery = Delivery.RETRANSMITTING;
+        pass(40);
+
+        assertThat(request()).isPresent();
+    }
+
+    @Test
+    void callsWithRestsBetweenThemDoNotAddUp() {
+        callInPairs(Duration.ofSeconds(3));
+        pass(40);
+
+        assertThat(pings).isZero();
+    }
+
+    private void callInPairs(Duration apart) {
+        shared = false;
+        for (int i = 0; i < 50; i++) {
+            time.pass(apart);
+            request();
+            request();
+        }
+    }
+
+    @Test
     void aCallerWhoCallsNowAndThenCostsNothing() {
         for (int i = 0; i < 5; i++) {
             request();

@@ -188,6 +188,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A second history began while the archive was out of reach](record-late-archive-lets-keys-pay-again.md)
 - [An election in the control group counted as a cold start](store-control-election-makes-group-await-archive.md)
 - [One host without the archive stopped its group after a cold start](store-leader-without-archive-stops-group.md)
+- [Open: followers segment never sent again](ops-followers-segment-never-sent-again.md)
+- [Open: removed group never archives its log](ops-removed-group-never-archives-its-log.md)
 
 ## Shape, folders and keys
 
@@ -324,6 +326,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Nothing paged without gateways, and a group of five lost votes unreported](ops-alerts-miss-gateways-and-fifth-voter.md)
 - [`recover` brought a retired link key back](ops-recover-revives-link-key.md)
 - [`replace --host` left a cluster with two store hosts](replace-adds-second-store-host.md)
+- [Open: refused replace changes control group](ops-refused-replace-changes-control-group.md)
+- [Open: `replace --host` changes more of the topology than its host](ops-replace-host-changes-more-than-its-host.md)
 
 ## The gateway and admission
 
@@ -402,6 +406,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A gateway's pause was forgotten for tokens that it had not seen](shop-new-tokens-pass-the-bound.md)
 - [A gateway's pause refused patient callers with new tokens](shop-pause-refuses-patient-new-tokens.md)
 - [A further member made a provider's key unusable, and a revocation did not](sign-in-further-members-drop-key.md)
+- [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
+- [Batches under the ceiling passed for a stall](load-batches-refused-under-ceiling.md)
+- [A cut went unnoticed on a server's light connection](load-shared-connection-starts-late.md)
 
 ## Under load
 

@@ -190,6 +190,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [One host without the archive stopped its group after a cold start](store-leader-without-archive-stops-group.md)
 - [Open: followers segment never sent again](ops-followers-segment-never-sent-again.md)
 - [Open: removed group never archives its log](ops-removed-group-never-archives-its-log.md)
+- [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
 
 ## Shape, folders and keys
 
@@ -406,7 +407,6 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A gateway's pause was forgotten for tokens that it had not seen](shop-new-tokens-pass-the-bound.md)
 - [A gateway's pause refused patient callers with new tokens](shop-pause-refuses-patient-new-tokens.md)
 - [A further member made a provider's key unusable, and a revocation did not](sign-in-further-members-drop-key.md)
-- [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
 - [Batches under the ceiling passed for a stall](load-batches-refused-under-ceiling.md)
 - [A cut went unnoticed on a server's light connection](load-shared-connection-starts-late.md)
 

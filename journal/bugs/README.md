@@ -191,6 +191,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Open: followers segment never sent again](ops-followers-segment-never-sent-again.md)
 - [Open: removed group never archives its log](ops-removed-group-never-archives-its-log.md)
 - [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
+- [An outage of the archive stops readers with old cursors](archive-outage-stops-old-cursors.md)
 
 ## Shape, folders and keys
 

@@ -20,7 +20,9 @@ These are the reports that came with the control group and format 4. [The bugs' 
 | A removed issuer returns | [Fixed](issuer-removals.md) |
 | A retired token key returns; restored hosts take two keys | Not reproduced at a late, a cut-off and a recovered host, or in a restore on three hosts from copies of one age |
 | A paused machine charges a replaced price | Not reproduced: 0 of 44, with a suspended ledger |
-| A late witness after a further write; `accept-loss` after a killed `apply`; `backup` after a snapshot with memory | Not tried |
+| A late witness after a further write | [Fixed](bugs/store-ticks-hide-lost-write.md) |
+| `accept-loss` after a killed `apply` | Not reproduced, in one run of [this script](../harness/finds/ops-accepted-source-trusts-rolled-back-target/run) with `apply` killed as the slots began to move. The control group finished the move, and `accept-loss` refused until the target had its data back. |
+| `backup` after a snapshot with memory | **Not tried:** it needs virtual machines. [The guard](bugs/runbook-backup-replaces-newer-history.md) still rests on an election having taken place. |
 
 ## Outages and hangs
 
@@ -45,6 +47,69 @@ These are the reports that came with the control group and format 4. [The bugs' 
 | Recovery after all nodes crash | [Held in three runs of three](bugs/cost-of-the-fixes.md#crashes-at-the-peak-on-aff9efc8) at 80,000 a second on 32 cores. Open on a full machine. |
 | `flash-sale` | [Open](bugs/flash-sale-sells-out.md) |
 | Late closes; 1.204x on 1,000 nodes; late starts | Open, not tried |
+
+## What only the journal or a caveat recorded of 9305d1e7
+
+A model-run review listed these. Rows above are not repeated. "Not tried" means that nobody ran the case on newer code, so it has no test.
+
+| Report | Class | State |
+|---|---|---|
+| A replica forgets that it started empty | Loss | [Fixed](bugs/store-restarted-rebuild-counts-as-log.md), and its caveat is gone |
+| Seed 963 loses a committed entry | Loss | [Fixed](bugs/store-old-pair-goes-on-alone.md) |
+| The control group splits under one identity | Loss | Fixed [for `recover`](bugs/ops-recover-splits-returning-host.md) and [for a second restore](bugs/ops-second-restore-shares-identity.md) |
+| A copy that runs only on other hosts is taken for the original | Wrong answer | [Fixed](bugs/seats-copy-on-other-hosts.md) |
+| A 0.4.0 payment under a key with spaces differs on one replica | Wrong answer | **Not tried.** It needs [two accounts with one hash](bugs/store-quoted-key-differs-by-replica.md). |
+| A replica that differs answers until a scan finds it | Wrong answer | [A limit](bugs/store-disputed-replica-answers.md): nothing can stop it before the difference is known |
+| A top-up whose credit was lost stays `unknown` | Wrong answer | [Fixed](bugs/shop-lost-top-up-stays-unknown.md) |
+| A graceful stop leaves a top-up `unknown` | Wrong answer | [Fixed](bugs/shop-top-up-unknown-in-graceful-stop.md) |
+| A withdrawn key is trusted while fetches fail | Security | [Fixed](bugs/sign-in-withdrawn-key-outlasts-failed-fetches.md): it ends after an hour |
+| A move begins again when 200,000 changed keys wait | Hang | **Not tried** |
+| A snapshot never completes | Hang | [Fixed](bugs/core-rebuild-stays-with-slow-source.md) for a slow or silent source. **Not tried** for one that restarts often, or writes faster than the fetch. |
+| A late caller stops a group again, after the clock went back past an unknown acceptance | Hang | **Not tried** ([the limit](bugs/core-late-witness-revives-accepted-loss.md)) |
+| A frozen file system under `seats/` holds up the applying thread | Hang | **Not tried.** It is [the price of the watermark](bugs/store-watermark-gaps.md). |
+| A healthy group waits for a dead one | Hang | Its script holds. A group that has lost history [still waits](bugs/ops-accepted-source-swallows-credits.md), so that no credit is lost. |
+| A surge with no fault passes 1.2x; single and double faults in simulation | Promise | Open in part: [the known issues](../docs/known-issues.md#the-five-promises-under-load) have the simulated cases that still fail |
+| Reads keep failing after a group's long freeze | Promise | [Open](bugs/load-K29-refused-long-after-fault.md) |
+| Goodput never returned after a crash of the store's leaders | Promise | **Not tried** by itself, and no cause is known |
+| A provider's outage loses checkouts on starved cores; 429s with no fault | Promise | [One cause fixed](bugs/sign-in-refusal-has-no-ticket.md). The two runs stay unexplained. |
+| A woken machine starts expired calls | Promise | Fixed [where another machine shows the pause](bugs/record-paused-vm-charges-held-checkouts.md). On a cluster of one machine nothing does. |
+| Some keys cannot be read through nginx | Promise | [Fixed](bugs/nginx-differs-from-the-manual.md) |
+| Replays get 429; 1.21x at the store; removals end `unknown` | Promise | **Not tried** ([L13 and L15](bugs/leads.md)) |
+| The client's return behind an HTTP proxy passes 1.2x; a woken library server runs expired calls | Promise | **Not tried.** The manual states both as limits. |
+
+## The leads of a review of the control group and format 4
+
+| Lead | State |
+|---|---|
+| Six or ten groups order a move that is refused | Not reproduced |
+| A change of price oversells | [Fixed](bugs/record-repricing-oversells.md) |
+| A clock that was once ahead freezes time | [Fixed](bugs/record-wrong-clocks-end-or-freeze-holds.md) |
+| A restore lacks the control state | Not reproduced as told. Two neighbours were, and are fixed: [an added group](bugs/ops-restore-ignores-added-group.md) and [a removed one](bugs/ops-restore-after-removal-never-serves.md). |
+| `replace` discards the only full copy | [Fixed](bugs/seats-replace-beside-empty-disk.md) |
+| A stalled group sells out a healthy merchant | [Fixed](bugs/record-stalled-shoppers-sell-out-product.md) |
+| A stale search lets a key pay twice after a move | Not reproduced. `Past.recalled` turns down a search that is older than its slot's arrival. |
+| A repeated `replace` kills the successor | [Fixed](bugs/seats-repeated-replace-discards-successor.md) |
+| Three stuck copies stop all repair | [Fixed](bugs/stuck-copies-stop-repair.md) |
+| An order that is paid twice strands held money | Not reproduced as told. [Other holds after `accept-loss`](bugs/store-holds-after-accept-loss.md) were wrong, and are fixed. |
+
+## Other leads
+
+| Lead | State |
+|---|---|
+| A read error ends a replica without a word | [Fixed](bugs/unreadable-folder-ends-replica.md) |
+| Two `traceparent` lines get 400 | [Fixed](bugs/gateway-two-traceparents-refused.md) |
+| `limit=` counts as no limit; only four keys are tried without a `kid` | Unchanged, and now in the manual |
+| A key with empty `key_ops` is passed over | Unchanged: it may not verify. [Valid keys](bugs/public-extra-key-op-drops-key.md) are no longer passed over. |
+| `close()` of an invalid write stays `UNKNOWN` | [Fixed](bugs/clients-close-of-invalid-write-stays-unknown.md) |
+| A redirect after `sendError`; a place leaked in an include | Fixed with [the filter's other changes of answers](bugs/clients-servlet-async-changes-answers.md). `PlaceTest` has the second. |
+| An `EDGE` filter refuses a burst after a rest | [Open](bugs/library-edge-refuses-after-rest.md) |
+| A source whose checkpoint takes over 10 s | [Fixed](bugs/core-rebuild-stays-with-slow-source.md) |
+| `replace` onto a full disk | [Fixed](bugs/stuck-copies-stop-repair.md) |
+| Slow DNS; long round trips; a blocked timer | Fixed: [DNS](bugs/clients-silent-dns-outlasts-deadline.md), [links](bugs/clients-slow-link-fails-calls.md), [the timer](bugs/clients-blocked-timer-lifts-deadline.md) |
+| Over 256 idle connections at an admin port | [Fixed](bugs/admin-idle-connections-block-probes.md) |
+| Floods of bad tokens | [Open](bugs/sign-in-flood-crowds-out-new-tokens.md) |
+| Bursts of top-ups end `unknown`; an empty cache of tokens slows recovery; settlement calls pass 1.2x; closes after a kill of all nodes; a browser and the SKUs `.` and `..`; three `--retire` with one backup folder | **Not tried** |
+| Kills while a shard is founded; digests after keys expire; a ledger that is cut off from an operator's leader; a link rotation under faults; a slow backup during a move; messages that blame the wrong party; a host name with an underscore; a key set behind a private trust store | **Not tried** |
 
 ## The forty finds in 9305d1e7
 

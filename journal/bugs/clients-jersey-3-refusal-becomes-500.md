@@ -14,4 +14,4 @@
 
 **Cost.** A handler that does without a lost call, and then fails for another reason, gives a 503 under Jersey 3.1. A refusal there is never a 429.
 
-**What remains.** A resource with `@ManagedAsync` runs on a thread that is on no errand, so its refusal is still a 500.
+A resource with `@ManagedAsync` needed [a fix of its own](clients-jersey-managed-async-has-no-errand.md).

@@ -1,6 +1,5 @@
 """Programs of a user's own against the library's adapters. The adapters are compiled from the checkout; nothing is installed.
 Maven fetches the third parties' jars. MAVEN_OPTS=-Dmaven.repo.local=... moves its repository."""
-import glob
 import http.client
 import re
 import shutil
@@ -75,13 +74,13 @@ class Bench:
             ).returncode:
                 give_up("Maven failed")
             folders = ["library/overload"] + [f"library/adapters/{name}" for name in self.adapters]
-            self.javac(
-                [
-                    s
-                    for f in folders
-                    for s in glob.glob(f"{f}/src/main/java/**/*.java", recursive=True)
-                ]
-            )
+            sources = [s for f in folders for s in Path(f, "src/main/java").rglob("*.java")]
+            if any("jersey" in dependency for dependency in self.dependencies):
+                resources = "library/adapters/servlet/src/main/resources"
+                shutil.copytree(resources, self.work / "classes")
+            else:
+                sources = [s for s in sources if s.parent.name != "jersey"]
+            self.javac(sources)
             return self
         except BaseException:
             self.__exit__()

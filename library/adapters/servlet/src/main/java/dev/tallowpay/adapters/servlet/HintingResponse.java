@@ -133,7 +133,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     @Override
     public boolean isCommitted() {
-        return progress.heldError != null || super.isCommitted();
+        return progress.heldError != null || progress.refusalSent || super.isCommitted();
     }
 
     /** Whether the response may end through the container's own objects, without a word to this one. */
@@ -167,7 +167,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void setStatus(int status) {
-        if (progress.heldError != null) {
+        if (progress.heldError != null || progress.refusalSent) {
             changeHead(() -> super.setStatus(status));
             return;
         }
@@ -275,6 +275,9 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     /** What follows an error that is held back reaches the container after it. */
     private void changeHead(Runnable change) {
+        if (progress.refusalSent) {
+            return;
+        }
         ErrorPage held = progress.heldError;
         if (held == null) {
             change.run();
@@ -312,7 +315,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     private void sendAtOnce(int status, ErrorPage page) throws IOException {
         if (refuse(likelyTrouble(status))) {
-            // As final as the error would have been. Jersey writes to an uncommitted response even after completing it.
+            // As final as the error would have been.
             progress.refusalSent = true;
             super.flushBuffer();
         } else {
@@ -376,7 +379,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     @Override
     public ServletOutputStream getOutputStream() throws IOException {
-        return stream.around(super.getOutputStream());
+        return progress.refusalSent ? new DiscardingStream() : stream.around(super.getOutputStream());
     }
 
     @Override
@@ -424,7 +427,10 @@ final class HintingResponse extends HttpServletResponseWrapper {
     private static final class Progress {
         long writtenBytes;
         volatile boolean hinted;
+
+        /** Jersey answers again after it has completed, when Jetty may be using the response for the next request. */
         volatile boolean refusalSent;
+
         volatile boolean mayEndUnseen;
         volatile @Nullable Thread dispatcher;
         volatile @Nullable ErrorPage heldError;

@@ -1,0 +1,1 @@
+dev.tallowpay.adapters.servlet.jersey.ErrandFeature

@@ -7,6 +7,7 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.system.Shoppers.Order;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,6 +110,8 @@ class HostsTest extends CommandTest {
         Eventually.until(
                 "status to name the command",
                 () -> tallowpay("status", "--dir", a).ok().endsWith(command));
+        assertRefused("nothing has been changed", "replace", "--dir", a, "store-2", "store-1");
+        assertThat(Cluster.open(a).view().getNodesList()).noneMatch(node -> node.getStage() == Node.Stage.LOST);
         assertThat(tallowpay((Object[]) command.split(" ", -1)).ok())
                 .contains("goes on without control-2", "serves without store-5");
 

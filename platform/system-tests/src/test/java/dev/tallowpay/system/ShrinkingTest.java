@@ -116,6 +116,27 @@ class ShrinkingTest extends CommandTest {
         }
     }
 
+    @Test
+    void aGroupLeavesOnlyOnceTheArchiveHasItsLog() throws IOException {
+        Path d = dir.resolve("d");
+        Path archive = Files.createDirectory(dir.resolve("archive"));
+        try (TestCluster cluster = TestCluster.up(d, shape(2).toString())) {
+            setPriceOfTea(cluster, 3);
+            Path away = Files.move(archive, dir.resolve("away"));
+            setPriceOfTea(cluster, 4);
+
+            killOnceItSays("the archive has yet to take", "apply", "--dir", d, "--topology", shape(1));
+            assertThat(cluster.write(SHOPPER, "POST /v1/checkouts", "k", basket("tea", ", \"expected_total\": 4"))
+                            .status())
+                    .isEqualTo(201);
+            assertThat(tallowpay("status", "--dir", d).ok()).contains("store group 1 is closing");
+            backUp();
+
+            Files.move(away, archive);
+            finish(cluster.control(), 0);
+        }
+    }
+
     private static String inSlot(String prefix, int slot) {
         return IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> prefix + number)

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
@@ -9,7 +10,11 @@ import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.cluster.remote.Advice;
+import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
+import dev.tallowpay.control.plan.HostChooser;
+import dev.tallowpay.control.plan.Seats;
+import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.rpc.Tier;
@@ -30,14 +35,26 @@ public record Replacement(Cluster cluster, boolean acceptLoss, Consumer<String> 
         Optional<Host> newHost = host.flatMap(this::newHost);
         try (Watch watch = new Watch(cluster, progress)) {
             List<Daemon> lost = names.stream().distinct().map(this::replica).toList();
-            if (watch.session().status(ELECTION).isEmpty()) {
-                reviveControlGroup(watch, lost);
+            boolean revived = watch.session().status(ELECTION).isEmpty() && reviveControlGroup(watch, lost, host);
+            try {
+                replace(watch, lost.stream().map(Daemon::name).toList(), host, newHost);
+            } catch (InputException refused) {
+                throw revived
+                        ? new ClusterException(
+                                "the control group has gone on, but the rest is refused: " + refused.getMessage())
+                        : refused;
             }
-            newHost.ifPresent(added -> add(watch, added));
-            List<Node> before = cluster.view().getNodesList();
-            watch.run(admin -> admin.replace(lost.stream().map(Daemon::name).toList(), host.orElse(""), acceptLoss));
-            lost.forEach(node -> describe(node.name(), before));
         }
+    }
+
+    private void replace(Watch watch, List<String> lost, Optional<String> host, Optional<Host> newHost) {
+        if (newHost.isPresent()) {
+            ControlSession.resultOf(watch.session().admin(admin -> admin.checkReplace(lost, acceptLoss)));
+            add(watch, newHost.get());
+        }
+        List<Node> before = cluster.view().getNodesList();
+        watch.run(admin -> admin.replace(lost, host.orElse(""), acceptLoss));
+        lost.forEach(name -> describe(name, before));
     }
 
     /** Empty if the cluster has it. */
@@ -71,36 +88,69 @@ public record Replacement(Cluster cluster, boolean acceptLoss, Consumer<String> 
         return node;
     }
 
-    /** A member that is silent on a lost replica's host has gone with it. The word lapses if that member is heard again. */
-    private void reviveControlGroup(Watch watch, List<Daemon> lost) {
-        List<ControlDaemon> silent = new Advice(cluster).silentMembers();
+    /**
+     * A member that is silent on a lost replica's host has gone with it. Returns whether any was declared lost. Only a leader
+     * can check the request, so none is for one that it is likely to refuse.
+     */
+    private boolean reviveControlGroup(Watch watch, List<Daemon> lost, Optional<String> host) {
+        Advice advice = new Advice(cluster);
+        List<ControlDaemon> silent = advice.silentMembers();
         List<String> gone = silent.stream()
                 .filter(member -> lost.stream().map(Daemon::host).anyMatch(member.host()::equals))
                 .map(Daemon::name)
                 .toList();
-        if (gone.isEmpty() || 2 * silent.size() >= cluster.layout().members().size()) {
+        boolean named = lost.stream().map(Daemon::name).anyMatch(gone::contains);
+        if (gone.isEmpty()
+                || 2 * silent.size() >= cluster.layout().members().size()
+                || !advice.areSilent(lost)
+                || host.filter(name -> breaksZoneRule(lost, name)).isPresent()) {
             watch.requireLeader();
-        } else if (lost.stream().map(Daemon::name).noneMatch(gone::contains)) {
+            return false;
+        }
+        if (!named) {
             progress.accept("The control group goes on without " + String.join(", ", gone));
             watch.run(admin -> admin.replace(gone, "", acceptLoss));
         }
+        return true;
+    }
+
+    private boolean breaksZoneRule(List<Daemon> lost, String hostName) {
+        Draft draft = new Draft(cluster.view());
+        var host = draft.host(hostName).orElse(null);
+        if (host == null) {
+            return false;
+        }
+        for (Node node : draft.nodes(each -> dev.tallowpay.control.state.Cluster.stays(each)
+                && each.hasSeat()
+                && lost.stream().anyMatch(named -> named.id() == each.getId()))) {
+            if (!new HostChooser(draft)
+                    .allows(draft.groupOf(node), node.getSeat().getNumber(), host)) {
+                return true;
+            }
+            Seats.moveTo(draft, node, host);
+        }
+        return false;
     }
 
     /** Of the edited topology only this host is taken. Removing one is left to {@code apply}. */
     private void add(Watch watch, Host host) {
-        Topology next = cluster.topology()
-                .withHosts(Stream.concat(cluster.topology().hosts().stream(), Stream.of(host))
-                        .toList());
+        Topology next = with(host);
         Limits.checkRunning(cluster, next, watch.requireLeader());
-        Spec spec = TopologySpec.of(
-                next,
-                cluster.folder().topologies().portableText(next),
-                cluster.view(),
-                cluster.view().getSpec().getBasePort());
+        Spec spec = TopologySpec.addingHosts(next, cluster.folder().topologies().portableText(next), cluster.view());
         watch.run(
                 admin -> admin.apply(spec),
                 status -> status.getHeardList().stream()
                         .anyMatch(agent -> agent.getHost().equals(host.name())));
+    }
+
+    /** It takes its place in the edit, so that a copy of an edit that only adds it is the same topology. */
+    Topology with(Host host) {
+        List<Host> hosts = Stream.concat(cluster.topology().hosts().stream(), Stream.of(host))
+                .toList();
+        List<Host> edited = cluster.folder().topologies().wanted().hosts().stream()
+                .filter(hosts::contains)
+                .toList();
+        return cluster.topology().withHosts(edited.containsAll(hosts) ? edited : hosts);
     }
 
     private void describe(String name, List<Node> before) {

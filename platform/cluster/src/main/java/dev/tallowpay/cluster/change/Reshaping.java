@@ -13,6 +13,7 @@ import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.remote.Census;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.secrets.Rehearsal;
+import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Response;
@@ -55,7 +56,7 @@ public record Reshaping(Cluster cluster, Topology topology, Consumer<String> pro
         String text = cluster.folder().topologies().portableText(topology);
 
         Spec spec = before.getSpec().getSettings().equals(text)
-                ? before.getSpec()
+                ? Specs.withAllSettings(before.getSpec())
                 : TopologySpec.of(topology, text, before, basePort);
         try {
             watch.run(admin -> admin.apply(spec, before.getSpecVersion()));

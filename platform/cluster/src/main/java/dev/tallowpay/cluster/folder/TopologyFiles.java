@@ -71,12 +71,17 @@ public record TopologyFiles(Folder folder) {
 
     /** Puts in force how the edit has nodes launched, and returns the result. The rest of it stays an edit. */
     public Topology takeSettingsOf(Topology edit) {
-        Topology next = inForce();
-        for (Tier tier : Tier.values()) {
-            next = next.withSettingsOf(edit, tier);
-        }
+        Topology next = withSettingsOf(inForce(), edit);
         if (!next.equals(inForce())) {
             putInForceBesideEdit(next, specVersion());
+        }
+        return next;
+    }
+
+    private static Topology withSettingsOf(Topology shape, Topology settings) {
+        Topology next = shape;
+        for (Tier tier : Tier.values()) {
+            next = next.withSettingsOf(settings, tier);
         }
         return next;
     }
@@ -95,6 +100,11 @@ public record TopologyFiles(Folder folder) {
     /** The same, whatever is in force. */
     public void takeUp(ClusterState view) {
         Topology topology = read(view.getSpec().getSettings());
+        if (view.getSpec().hasAddsHostsTo()
+                && hasSpecVersion()
+                && specVersion() >= view.getSpec().getAddsHostsTo()) {
+            topology = withSettingsOf(topology, inForce());
+        }
         if (isEdited() && !usersFileMeans(topology)) {
             folder.rename(usersFile(), Path.of(usersFile() + ".outdated"));
         }

@@ -60,6 +60,14 @@ public final class TopologySpec {
         return spec.build();
     }
 
+    /** For the view's topology with more hosts. It leaves each host its own settings of tiers. */
+    public static Spec addingHosts(Topology topology, String text, ClusterState view) {
+        Spec before = view.getSpec();
+        return of(topology, text, view, before.getBasePort()).toBuilder()
+                .setAddsHostsTo(before.hasAddsHostsTo() ? before.getAddsHostsTo() : view.getSpecVersion())
+                .build();
+    }
+
     /** A host whose name goes while another comes at its address is the same machine. */
     private static Optional<Host> renamed(ClusterState view, Topology topology, String address, Spec.Builder soFar) {
         return view.getHostsList().stream()

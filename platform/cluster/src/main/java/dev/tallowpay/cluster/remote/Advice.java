@@ -119,6 +119,11 @@ public record Advice(Cluster cluster) {
                 .toList();
     }
 
+    public boolean areSilent(List<Daemon> daemons) {
+        Consoles consoles = new Consoles(cluster);
+        return !Consoles.each(daemons, daemon -> answers(consoles, daemon)).contains(true);
+    }
+
     public String onControlGroup() {
         List<ControlDaemon> silent = silentMembers();
         String recover = "tallowpay recover --dir " + cluster.dir();

@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster.change;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
@@ -16,6 +17,18 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplacementTest {
     private static final String TOPOLOGY =
             "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 1100, hosts: {a: 127.0.0.2";
+
+    @Test
+    void anEditThatOnlyAddsTheHostBecomesTheTopology(@TempDir Path dir) throws IOException {
+        String rest = ", b: 127.0.0.3, c: 127.0.0.4}, name: prod}";
+        Path first = Files.writeString(dir.resolve("t.yaml"), TOPOLOGY + rest);
+        Cluster cluster = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(first.toString())));
+        Files.writeString(cluster.dir().resolve("topology.yaml"), TOPOLOGY + ", d: 127.0.0.5" + rest);
+        Topology edit = cluster.folder().topologies().wanted();
+
+        assertThat(new Replacement(cluster, false, _ -> {}).with(edit.hosts().get(1)))
+                .isEqualTo(edit);
+    }
 
     @Test
     void itAddsNoSecondStoreHost(@TempDir Path dir) throws IOException {

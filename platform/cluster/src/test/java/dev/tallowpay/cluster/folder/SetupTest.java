@@ -11,6 +11,8 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.state.Draft;
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -190,6 +192,30 @@ class SetupTest {
 
         assertThat(cluster.folder().topologies().wanted()).isEqualTo(applied);
         assertThat(dir.resolve("topology.yaml.outdated")).hasContent(edit);
+    }
+
+    @Test
+    void aHostKeepsItsOwnSettingsWhenHostsAreAddedUnlessItHasMissedAnApply() throws IOException {
+        String text = "{gateway: 1, pricing: 1, ledger: 1, store: {nodes: 3, heap_mib: %s}, base_port: 20000,"
+                + " hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4%s}}";
+        Cluster cluster = Founded.from(Cluster.init(dir, topology(text.formatted(320, ""))));
+        Topology others = topology(text.formatted(160, ", d: 127.0.0.5"));
+        ClusterState view = adopted(cluster.view(), TopologySpec.addingHosts(others, others.text(), cluster.view()));
+
+        cluster.folder().topologies().follow(view);
+        assertThat(cluster.folder().topologies().wanted()).isEqualTo(topology(text.formatted(320, ", d: 127.0.0.5")));
+
+        ClusterState missed = adopted(view, TopologySpec.of(others, others.text(), view, 20_000));
+        Topology more = topology(text.formatted(160, ", d: 127.0.0.5, e: 127.0.0.6"));
+
+        cluster.folder().topologies().follow(adopted(missed, TopologySpec.addingHosts(more, more.text(), missed)));
+        assertThat(cluster.folder().topologies().wanted()).isEqualTo(more);
+    }
+
+    private static ClusterState adopted(ClusterState view, Spec spec) {
+        Draft draft = new Draft(view);
+        Specs.adopt(draft, spec);
+        return draft.edit().build();
     }
 
     private Topology onHost(String address) throws IOException {

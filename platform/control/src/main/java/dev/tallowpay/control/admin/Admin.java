@@ -6,6 +6,7 @@ import static dev.tallowpay.control.state.Timing.SILENCE_NANOS;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.control.node.Contact;
+import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
@@ -63,7 +64,9 @@ public final class Admin {
         return ask(Request.newBuilder()
                         .setApply(Request.Apply.newBuilder().setSpec(spec).setBasedOn(basedOn)))
                 .thenCompose(_ -> await(state -> {
-                    refuseIf(!state.getSpec().equals(spec), "another 'apply' has taken this one's place");
+                    refuseIf(
+                            !Specs.withAllSettings(state.getSpec()).equals(Specs.withAllSettings(spec)),
+                            "another 'apply' has taken this one's place");
                     return !state.getApplying();
                 }))
                 .thenCompose(reached -> awaitStatus(status ->
@@ -76,20 +79,35 @@ public final class Admin {
      * @param host where to rebuild, or empty
      */
     public CompletableFuture<ClusterState> replace(List<String> names, String host, boolean acceptLoss) {
+        return nodesMeant(names, host)
+                .thenCompose(lost -> ask(Request.newBuilder().setReplace(replacing(lost, host, acceptLoss)))
+                        .thenCompose(_ ->
+                                awaitStatus(now -> lost.stream().allMatch(node -> isRebuilt(now, node.getSeat())))));
+    }
+
+    /** Fails as {@link #replace} would without a host, and changes nothing. A leader of an earlier release cannot tell, and so passes it. */
+    public CompletableFuture<ClusterState> checkReplace(List<String> names, boolean acceptLoss) {
+        return nodesMeant(names, "")
+                .thenCompose(
+                        lost -> tryAsk(Request.newBuilder().setCheckReplace(replacing(lost, "", acceptLoss)), PATIENCE))
+                .thenApply(answer -> answer.filter(said -> said.getRefusal().equals(RefusedException.UNKNOWN_REQUEST))
+                        .orElseGet(() -> accepted(answer))
+                        .getState());
+    }
+
+    private static Request.Replace.Builder replacing(List<Node> lost, String host, boolean acceptLoss) {
+        return Request.Replace.newBuilder()
+                .addAllNodes(lost.stream().map(Node::getId).toList())
+                .setHost(host)
+                .setAcceptLoss(acceptLoss);
+    }
+
+    private CompletableFuture<List<Node>> nodesMeant(List<String> names, String host) {
         return reachLeader(names)
                 .thenCompose(first -> awaitSilence(first, names))
-                .thenCompose(status -> {
-                    List<Node> lost = names.stream()
-                            .flatMap(name -> meant(status, name, host).stream())
-                            .toList();
-                    Request.Replace.Builder replace = Request.Replace.newBuilder()
-                            .addAllNodes(lost.stream().map(Node::getId).toList())
-                            .setHost(host)
-                            .setAcceptLoss(acceptLoss);
-                    return ask(Request.newBuilder().setReplace(replace))
-                            .thenCompose(_ ->
-                                    awaitStatus(now -> lost.stream().allMatch(node -> isRebuilt(now, node.getSeat()))));
-                });
+                .thenApply(status -> names.stream()
+                        .flatMap(name -> meant(status, name, host).stream())
+                        .toList());
     }
 
     /** A successor that has only just died still looks sound. */
@@ -220,12 +238,14 @@ public final class Admin {
     }
 
     private CompletableFuture<Response> ask(Request.Builder request) {
-        return tryAsk(request, PATIENCE).thenApply(answer -> {
-            Response response = answer.orElseThrow(() -> new NoAnswerException(
-                    "the control group has no leader. Start its members, or 'replace' one that is lost"));
-            refuseIf(!response.getRefusal().isEmpty(), "%s", response.getRefusal());
-            return response;
-        });
+        return tryAsk(request, PATIENCE).thenApply(Admin::accepted);
+    }
+
+    private static Response accepted(Optional<Response> answer) {
+        Response response = answer.orElseThrow(() -> new NoAnswerException(
+                "the control group has no leader. Start its members, or 'replace' one that is lost"));
+        refuseIf(!response.getRefusal().isEmpty(), "%s", response.getRefusal());
+        return response;
     }
 
     private CompletableFuture<Optional<Response>> tryAsk(Request.Builder request, Duration patience) {

@@ -51,7 +51,7 @@ record GroupSteps(Observations heard, Absences absences) {
                     }
                 }
                 case CLOSING -> {
-                    if (hasClosed(id, id)) {
+                    if (hasClosed(id, id) && heard.reports(id, leader -> !leader.getAwaitsArchive())) {
                         draft.remove(group);
                         draft.because("store group %s is closed", id);
                     }

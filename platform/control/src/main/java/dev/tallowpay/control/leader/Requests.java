@@ -20,9 +20,11 @@ final class Requests {
             case STATUS -> {}
             case APPLY -> apply(draft, request.getApply());
             case REPLACE -> new Replacement(heard).run(draft, request.getReplace());
+            case CHECK_REPLACE ->
+                new Replacement(heard).run(new Draft(draft.edit().build()), request.getCheckReplace());
             case ROTATE -> rotate(draft, request.getRotate());
             case RETIRE -> retire(draft, request.getRetire());
-            default -> throw new RefusedException("the control group's leader does not know this request");
+            default -> throw new RefusedException(RefusedException.UNKNOWN_REQUEST);
         }
     }
 

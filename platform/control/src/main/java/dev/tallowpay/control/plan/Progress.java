@@ -103,6 +103,11 @@ public final class Progress {
                 .filter(node -> node.getStage() == Node.Stage.STARTING)
                 .forEach(node -> lines.add(
                         "the disk of %s on %s is full or failing".formatted(Cluster.name(node), node.getHost())));
+        status.getHeardList().stream()
+                .filter(beat -> beat.getReplica().getLeader().getAwaitsArchive())
+                .flatMap(beat -> cluster.node(beat.getNode()).stream())
+                .forEach(node -> lines.add("the archive has yet to take the end of the log of "
+                        + Cluster.name(node.getSeat().getGroup())));
         lines.addAll(outstanding(cluster));
         return lines;
     }

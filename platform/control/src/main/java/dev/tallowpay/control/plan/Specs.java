@@ -35,6 +35,11 @@ public final class Specs {
         return tier == Tier.STORE ? cluster.state().getSpec().getReplicas() : hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1;
     }
 
+    /** The same spec as an ordinary one, whose settings of tiers every host takes. */
+    public static Spec withAllSettings(Spec spec) {
+        return spec.toBuilder().clearAddsHostsTo().build();
+    }
+
     public static void adopt(Draft draft, Spec spec) {
         check(spec);
         if (draft.state().hasSpec()) {

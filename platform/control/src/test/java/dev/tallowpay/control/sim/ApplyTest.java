@@ -266,6 +266,10 @@ final class ApplyTest {
                 .hasMessageContaining("choose a");
         assertThatThrownBy(() -> sim.finish(sim.admin(admin -> admin.replace(List.of("ledger-0"), "", false))))
                 .hasMessageContaining("holds no data");
+        assertThatThrownBy(() ->
+                        sim.finish(sim.admin(admin -> admin.checkReplace(List.of("store-0", "store-1"), false))))
+                .hasMessageContaining("cannot go on without store-1");
+        sim.finish(sim.admin(admin -> admin.checkReplace(List.of("store-0"), false)));
         assertThat(sim.judge.latest().getVersion()).isEqualTo(version);
     }
 }

@@ -33,16 +33,23 @@ public final class Archiver implements AutoCloseable {
         void commit(Archived archived) throws IOException, InterruptedException;
     }
 
+    /** Whether a follower's archive is known to be the leader's. It would otherwise fill its own, and then drop its copies. */
+    public interface Sharing {
+        boolean isShown() throws IOException;
+    }
+
     private final SegmentArchive archive;
+    private final Sharing sharing;
     private final Group group;
     private final Thread thread = Thread.ofPlatform().name("archive").daemon().unstarted(this::run);
     private volatile boolean closed;
     private int lastTried = -1;
     private int lastLookedFor = -1;
 
-    public Archiver(SegmentArchive archive, Group group, Path dataDir, PrometheusRegistry metrics) {
+    public Archiver(SegmentArchive archive, Group group, Sharing sharing, Path dataDir, PrometheusRegistry metrics) {
         this.archive = archive;
         this.group = group;
+        this.sharing = sharing;
         GaugeWithCallback.builder()
                 .name("tallowpay_store_archive_backlog_bytes")
                 .help("Sealed history that is yet to be uploaded, or to leave this replica's disk")
@@ -83,8 +90,8 @@ public final class Archiver implements AutoCloseable {
         LocalSegment next = after(lastTried, due);
         lastTried = next.id();
         if (next.record().hasObject()) {
-            if (group.leads()) {
-                archive.sendAgainIfLost(next);
+            if (archive.hasLost(next) && (group.leads() || sharing.isShown())) {
+                archive.sendAgain(next);
             }
             archive.requireCopyOf(next);
             history.orElseThrow().dropLocalCopy(next.id());
@@ -102,7 +109,9 @@ public final class Archiver implements AutoCloseable {
         if (!archived.isEmpty()) {
             LocalSegment next = after(lastLookedFor, archived);
             lastLookedFor = next.id();
-            archive.sendAgainIfLost(next);
+            if (archive.hasLost(next)) {
+                archive.sendAgain(next);
+            }
         }
     }
 

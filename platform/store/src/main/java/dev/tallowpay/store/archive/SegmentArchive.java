@@ -114,21 +114,28 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
         });
     }
 
-    /** Only a copy with the very bytes of its object can take that one's place. */
-    void sendAgainIfLost(LocalSegment segment) throws IOException {
+    /** Whether its object is missing, and the copy has the very bytes to take that one's place. */
+    boolean hasLost(LocalSegment segment) throws IOException {
         ObjectRef object = segment.record().getObject();
-        if (object.getCluster() == cluster
-                && object.getSha256().equals(segment.copy().getSha256())) {
-            use("check", object, store -> {
-                try {
-                    store.get(nameOf(object), 0, 1);
-                } catch (NoSuchFileException lost) {
-                    LOG.log(Level.WARNING, "The archive has lost {0}, which is sent again", nameOf(object));
-                    put(segment, object, store);
-                }
-                return object;
-            });
-        }
+        return object.getCluster() == cluster
+                && object.getSha256().equals(segment.copy().getSha256())
+                && use("check", object, store -> {
+                    try {
+                        store.get(nameOf(object), 0, 1);
+                        return false;
+                    } catch (NoSuchFileException lost) {
+                        return true;
+                    }
+                });
+    }
+
+    void sendAgain(LocalSegment segment) throws IOException {
+        ObjectRef object = segment.record().getObject();
+        LOG.log(Level.WARNING, "The archive has lost {0}, which is sent again", nameOf(object));
+        use("check", object, store -> {
+            put(segment, object, store);
+            return object;
+        });
     }
 
     private static void put(LocalSegment segment, ObjectRef object, ObjectStore store) throws IOException {

@@ -36,7 +36,9 @@ public final class ContinuousBackup implements AutoCloseable {
     private final SegmentArchive archive;
     private final DataFolder folder;
     private final List<Thread> threads;
+    private final LeadersLog leadersLog = new LeadersLog();
     private volatile @Nullable Shipping shipping;
+    private volatile long restorableThrough;
     private volatile BaseShipper.Due baseDue = BaseShipper.Due.NOW;
     private volatile long currentAt = System.nanoTime();
     private volatile long warnedAt = System.nanoTime() - WARN_EVERY_NANOS;
@@ -72,6 +74,16 @@ public final class ContinuousBackup implements AutoCloseable {
         return isWanted() ? Duration.ofNanos(System.nanoTime() - currentAt) : Duration.ZERO;
     }
 
+    /** Whether there is an archive, and this replica has yet to see there all that restores the entry. */
+    public boolean lacks(long index) {
+        return archive.settings().isPresent() && restorableThrough < index;
+    }
+
+    /** Whether another replica has been seen to ship to this one's archive. The first call only takes a look. */
+    public boolean seesLeadersLog() throws IOException {
+        return leadersLog.hasGrownIn(objects());
+    }
+
     /** Does not wait for a call that is under way. */
     @Override
     public void close() {
@@ -83,6 +95,11 @@ public final class ContinuousBackup implements AutoCloseable {
         return source.leadingTerm() != 0 && archive.settings().isPresent();
     }
 
+    private GroupObjects objects() throws IOException {
+        return new GroupObjects(
+                archive.store(), folder.seat().cluster(), folder.seat().shard());
+    }
+
     private void shipLog() throws IOException, InterruptedException {
         long began = System.nanoTime();
         if (!isWanted()) {
@@ -91,8 +108,8 @@ public final class ContinuousBackup implements AutoCloseable {
             return;
         }
         long term = source.leadingTerm();
-        var objects = new GroupObjects(
-                archive.store(), folder.seat().cluster(), folder.seat().shard());
+        leadersLog.forget();
+        GroupObjects objects = objects();
         Shipping now = shipping;
         if (now == null || now.term() != term || !now.objects().equals(objects)) {
             shipping = null;
@@ -106,6 +123,7 @@ public final class ContinuousBackup implements AutoCloseable {
         now.log().ship();
         if (baseDue.isMetIn(objects, now.log().end())) {
             currentAt = began;
+            restorableThrough = now.log().end().index();
         } else {
             baseDue = BaseShipper.Due.NOW;
         }

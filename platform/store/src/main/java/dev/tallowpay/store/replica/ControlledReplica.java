@@ -14,6 +14,7 @@ import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.GroupStanding;
+import dev.tallowpay.store.backup.ContinuousBackup;
 import dev.tallowpay.store.moves.SlotTables;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -34,6 +35,7 @@ final class ControlledReplica implements StoreReplica {
     private final DiskAges ages;
     private final LogRetention retention;
     private final GroupChanges changes;
+    private final ContinuousBackup backup;
     private final Executor replica;
 
     private Set<Integer> lost = Set.of();
@@ -41,6 +43,8 @@ final class ControlledReplica implements StoreReplica {
     private Position reportedWrite = Position.ORIGIN;
     /** The last report had no new write. */
     private boolean idle;
+    /** What was applied when it first reported the group closed. */
+    private long closedBy = Long.MAX_VALUE;
 
     /** {@code replica} runs an event at once, unless the replica has closed. */
     ControlledReplica(
@@ -52,6 +56,7 @@ final class ControlledReplica implements StoreReplica {
             DiskAges ages,
             LogRetention retention,
             GroupChanges changes,
+            ContinuousBackup backup,
             Executor replica) {
         this.raft = raft;
         this.peers = peers;
@@ -61,6 +66,7 @@ final class ControlledReplica implements StoreReplica {
         this.ages = ages;
         this.retention = retention;
         this.changes = changes;
+        this.backup = backup;
         this.replica = replica;
     }
 
@@ -116,7 +122,8 @@ final class ControlledReplica implements StoreReplica {
                 .addAllLoad(standing.getLoadList())
                 .setLoadMillis(standing.getLoadMillis());
         if (standing.getClosed()) {
-            leader.addClosed(peers.shard());
+            closedBy = Math.min(closedBy, progress.applied().index());
+            leader.addClosed(peers.shard()).setAwaitsArchive(backup.lacks(closedBy));
         }
         Membership membership = raft.membership();
         if (!membership.joint() && membership.at().index() <= raft.commitIndex()) {

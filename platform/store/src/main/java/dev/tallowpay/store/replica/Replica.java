@@ -199,7 +199,6 @@ public final class Replica implements Role {
         console =
                 new StoreConsole(node, peers.shard(), probation, new Checkpoints(applier), archive, folder.snapshots());
         archiving = new ArchivingGroup(probation, applier, peers.shard(), loop);
-        archiver = new Archiver(archive, archiving, folder.dir(), node.metrics());
         shipped = new ShippedReplica(
                 group,
                 raft,
@@ -211,6 +210,7 @@ public final class Replica implements Role {
                 watermark,
                 turns::post);
         backup = new ContinuousBackup(shipped, archive, folder, node.metrics());
+        archiver = new Archiver(archive, archiving, backup::seesLeadersLog, folder.dir(), node.metrics());
         retention = new LogRetention(log, raft, applier, snapshots, delivery, shipped);
         readout = new Readout(
                 peers,
@@ -226,8 +226,8 @@ public final class Replica implements Role {
                 comparison,
                 probation);
         var changes = new GroupChanges(intake, gate, floor, comparison, console);
-        controlled =
-                new ControlledReplica(raft, peers, applier, intake, probation, ages, retention, changes, turns::handle);
+        controlled = new ControlledReplica(
+                raft, peers, applier, intake, probation, ages, retention, changes, backup, turns::handle);
     }
 
     /**

@@ -143,6 +143,20 @@ class ArchiverTest {
         leader.assertWhole();
     }
 
+    @Test
+    void aFollowerSendsAgainWhatOnlyItHas() throws Exception {
+        start("shared", "shared", 1);
+        members.getFirst().archiveAll();
+        for (Path object : objects()) {
+            Files.delete(object);
+        }
+
+        members.getLast().archiveAll();
+
+        assertThat(objects()).hasSize(SEGMENTS);
+        members.forEach(Member::assertWhole);
+    }
+
     private static void assertKeepsItsCopies(Member member, String why) throws IOException {
         for (int step = 0; step < SEGMENTS; step++) {
             assertThatThrownBy(member.archiver::step).hasMessageContaining(why);
@@ -229,7 +243,8 @@ class ArchiverTest {
                     () -> Optional.of(settings),
                     location -> unreliable(location.open()),
                     new PrometheusRegistry());
-            archiver = new Archiver(archive, this, folder, new PrometheusRegistry());
+            archiver =
+                    new Archiver(archive, this, () -> archiveFolder.equals("shared"), folder, new PrometheusRegistry());
             history = FileHistory.open(folder, saved, 1 << 20, archive);
             for (int segment = 0; segment < SEGMENTS; segment++) {
                 OwnerHistory part = OwnerHistory.newBuilder()

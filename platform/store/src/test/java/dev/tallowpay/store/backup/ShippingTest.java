@@ -104,6 +104,22 @@ class ShippingTest {
     }
 
     @Test
+    void aFollowerKnowsItsArchiveForTheLeadersOnlyOnceTheLogGrowsThere() throws Exception {
+        shipAll();
+        GroupObjects objects = objects(0);
+        var seen = new LeadersLog();
+        assertThat(seen.hasGrownIn(objects)).isFalse();
+        assertThat(seen.hasGrownIn(objects)).isFalse();
+
+        pay(0);
+        shipAll();
+        assertThat(seen.hasGrownIn(objects)).isTrue();
+
+        seen.forget();
+        assertThat(seen.hasGrownIn(objects)).isFalse();
+    }
+
+    @Test
     void everyTimeOfAnOutageOfTheArchiveCanBeRestoredAfterIt() throws Exception {
         shipAll();
         fails = () -> true;

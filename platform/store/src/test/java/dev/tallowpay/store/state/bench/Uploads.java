@@ -32,7 +32,7 @@ final class Uploads implements Archiver.Group, AutoCloseable {
         settings = folder.map(url -> new ArchiveSettings(new ArchiveLocation(url, null, null, null), 0));
         archive = new SegmentArchive(
                 new DataFolder(dataDir, new Seat(1, shard, 0)), () -> settings, new PrometheusRegistry());
-        archiver = new Archiver(archive, this, dataDir, new PrometheusRegistry());
+        archiver = new Archiver(archive, this, () -> false, dataDir, new PrometheusRegistry());
     }
 
     SegmentArchive archive() {

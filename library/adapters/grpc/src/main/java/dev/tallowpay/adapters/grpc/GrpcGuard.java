@@ -32,6 +32,7 @@ public final class GrpcGuard {
     /**
      * Refuses calls at once while the peer is stalled or overloaded. It turns off the channel's retries and
      * hedging, transparent retries included, so it is for services and not for the devices that call the edge.
+     * It turns on keep-alive, if that is off, so that the channel leaves a connection that has gone silent.
      */
     public static <B extends ManagedChannelBuilder<?>> B channel(B builder) {
         return channel(builder, Meters.NONE);
@@ -39,6 +40,7 @@ public final class GrpcGuard {
 
     /** As {@link #channel(ManagedChannelBuilder)}, and exports metrics for each method. */
     public static <B extends ManagedChannelBuilder<?>> B channel(B builder, Meters meters) {
+        KeepAlive.turnOnUnlessChosen(builder);
         builder.disableRetry().intercept(new RouteInterceptor(meters));
         return builder;
     }

@@ -42,6 +42,20 @@ class CallersTokenTest {
     }
 
     @Test
+    void soDoesOneWhoseThreadLocalNoOtherThreadInherits() throws Exception {
+        ThreadLocal<String> shopper = ThreadLocal.withInitial(() -> "house");
+        shopper.set("ann");
+        try (var gateway =
+                new ScriptedGateway(answer(402, "{\"code\":\"insufficient_funds\"}", "Outcome: not_applied"))) {
+            new TallowpayClient(ClientSettings.of(List.of(gateway.url()), shopper::get))
+                    .checkout(new Basket("m1", List.of(new Item("a", 2))), 1)
+                    .send();
+
+            assertThat(gateway.requests.get(0).headers()).containsValue("Bearer ann");
+        }
+    }
+
+    @Test
     void soDoesTheReplayAfterAClose() throws Exception {
         try (var gateway = new ScriptedGateway(
                 answer(200, "{\"key\":\"k\",\"state\":\"applied\"}", "Outcome: applied"),

@@ -1,6 +1,7 @@
 package dev.tallowpay.node;
 
 import dev.tallowpay.node.config.Tls;
+import dev.tallowpay.node.tls.EdwardsKey;
 import dev.tallowpay.rpc.LinkTls;
 import io.netty.handler.codec.http2.Http2SecurityUtil;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -18,6 +19,7 @@ import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -56,10 +58,12 @@ public final class TlsContexts {
                 .protocols(SslProtocols.TLS_v1_3);
     }
 
-    public static SslContext gateway(Tls tls) throws SSLException {
-        return SslContextBuilder.forServer(
-                        tls.gateway().certificate().toFile(),
-                        tls.gateway().key().toFile())
+    public static SslContext gateway(Tls tls) throws IOException {
+        KeyFiles files = tls.gateway();
+        return EdwardsKey.in(files)
+                .map(SslContextBuilder::forServer)
+                .orElseGet(() -> SslContextBuilder.forServer(
+                        files.certificate().toFile(), files.key().toFile()))
                 // Each engine is freed as its connection closes, so it needs no finalizer.
                 .sslProvider(SslProvider.OPENSSL_REFCNT)
                 // Netty would compress the certificate afresh in every handshake, to save a few hundred bytes.

@@ -102,10 +102,12 @@ public record CertificateFile(Path path, List<X509Certificate> chain) {
         return certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
     }
 
-    public void requireKey(Path keyFile) throws IOException {
-        if (!arePair(certificate().getPublicKey(), Pem.key(keyFile))) {
+    public PrivateKey requireKey(Path keyFile) throws IOException {
+        PrivateKey key = Pem.key(keyFile);
+        if (!arePair(certificate().getPublicKey(), key)) {
             throw new IOException("%s is not the key of the certificate %s".formatted(keyFile, path));
         }
+        return key;
     }
 
     private static boolean arePair(PublicKey certified, PrivateKey read) {

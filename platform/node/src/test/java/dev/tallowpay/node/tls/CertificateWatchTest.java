@@ -2,7 +2,6 @@ package dev.tallowpay.node.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tallowpay.node.KeyFiles;
@@ -26,8 +25,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import javax.net.ssl.SSLException;
-import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +77,7 @@ class CertificateWatchTest {
 
     @Test
     void oneThatRunsOutLaterIsReportedBeforehandAndAfterwards() throws Exception {
-        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), issue("own", Algorithm.ecp256, 90));
+        CertificateWatch watch = gatewayWith(issue("own", Algorithm.ecp256, 90));
         var metrics = new PrometheusRegistry();
         watch.register(metrics);
 
@@ -98,11 +97,10 @@ class CertificateWatchTest {
         X509Bundle issuer = draft("issuer", Algorithm.ecp256, 10).buildIssuedBy(root);
         KeyFiles own = save("own", draft("own", Algorithm.ecp256, 90).buildIssuedBy(issuer));
         Files.writeString(own.certificate(), issuer.getCertificatePEM(), StandardOpenOption.APPEND);
-        KeyFiles link = issue("link", Algorithm.ecp256, 100);
 
         now = day(11);
         assertThatIOException()
-                .isThrownBy(() -> watch(true, link, own))
+                .isThrownBy(() -> gatewayWith(own))
                 .withMessageContainingAll("own.pem", "CN=issuer", "expired");
     }
 
@@ -116,54 +114,19 @@ class CertificateWatchTest {
         X509Bundle leaf = draft("own", Algorithm.ecp256, 90).buildIssuedBy(root);
         KeyFiles own = save("own", leaf);
         Files.writeString(own.certificate(), crossSigned.getCertificatePEM(), StandardOpenOption.APPEND);
-        KeyFiles link = issue("link", Algorithm.ecp256, 100);
 
         now = day(11);
         assertThatIOException()
-                .isThrownBy(() -> watch(true, link, own))
+                .isThrownBy(() -> gatewayWith(own))
                 .withMessageContainingAll("CN=root", "remove it from the file");
         X509Bundle namesake = draft("root", Algorithm.ecp256, 100).buildSelfSigned();
         try (var _ = trusting("namesake", namesake)) {
-            assertThatIOException().isThrownBy(() -> watch(true, link, own)).withMessageContaining("expired");
+            assertThatIOException().isThrownBy(() -> gatewayWith(own)).withMessageContaining("expired");
         }
         try (var _ = trusting("root", root)) {
-            assertThat(watch(true, link, own).facts()).containsOnlyKeys("gateway_certificate_EXPIRED");
+            assertThat(gatewayWith(own).facts()).containsOnlyKeys("gateway_certificate_EXPIRED");
         }
-        assertThat(watch(true, link, save("own", leaf)).facts()).isEmpty();
-    }
-
-    @Test
-    void aChainThatIsCutOffIsNotTakenUp() throws Exception {
-        KeyFiles own = issue("own", Algorithm.ecp256, 90);
-        CertificateFile old = CertificateFile.read(own.certificate());
-        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
-        X509Bundle issuer = draft("issuer", Algorithm.ecp256, 100).buildSelfSigned();
-        save("own", draft("own", Algorithm.ecp256, 95).buildIssuedBy(issuer));
-
-        Files.writeString(own.certificate(), issuer.getCertificatePEM().substring(0, 200), StandardOpenOption.APPEND);
-        watch.renew();
-        assertThat(watch.facts()).containsOnlyKeys("gateway_certificate_REFUSED");
-        assertServes(watch, old);
-
-        Files.writeString(own.certificate(), issuer.getCertificatePEM().substring(200), StandardOpenOption.APPEND);
-        watch.renew();
-        assertServes(watch, CertificateFile.read(own.certificate()));
-    }
-
-    @Test
-    void aChainThatLacksALineBreakBetweenItsBlocksIsNotTakenUp() throws Exception {
-        KeyFiles own = issue("own", Algorithm.ecp256, 90);
-        CertificateFile old = CertificateFile.read(own.certificate());
-        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
-        X509Bundle issuer = draft("issuer", Algorithm.ecp256, 100).buildSelfSigned();
-        X509Bundle leaf = draft("own", Algorithm.ecp256, 95).buildIssuedBy(issuer);
-        save("own", leaf);
-
-        Files.writeString(own.certificate(), leaf.getCertificatePEM().strip() + issuer.getCertificatePEM());
-        watch.renew();
-
-        assertThat(watch.facts().get("gateway_certificate_REFUSED")).contains("own.pem", "line of its own");
-        assertServes(watch, old);
+        assertThat(gatewayWith(save("own", leaf)).facts()).isEmpty();
     }
 
     @Test
@@ -173,8 +136,7 @@ class CertificateWatchTest {
         Files.writeString(own.certificate(), intermediate.getCertificatePEM(), StandardOpenOption.APPEND);
 
         now = day(11);
-        assertThat(watch(true, issue("link", Algorithm.ecp256, 100), own).facts())
-                .isEqualTo(Map.of("gateway_certificate_EXPIRED", day(10).toString()));
+        assertThat(gatewayWith(own).facts()).isEqualTo(Map.of("gateway_certificate_EXPIRED", day(10).toString()));
     }
 
     @ParameterizedTest
@@ -190,15 +152,14 @@ class CertificateWatchTest {
             Files.writeString(file, before + Files.readString(file));
         }
 
-        assertThat(watch(true, issue("link", Algorithm.ecp256, 100), own).facts())
-                .isEmpty();
+        assertThat(gatewayWith(own).facts()).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"rsa2048", "ecp256", "ecp384"})
     void newFilesServeOnlyOnceTheyFitEachOther(Algorithm kind) throws Exception {
         KeyFiles own = issue("own", Algorithm.ecp256, 10);
-        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
+        CertificateWatch watch = gatewayWith(own);
         KeyFiles renewed = issue("renewed", kind, 90);
 
         Files.write(own.certificate(), Files.readAllBytes(renewed.certificate()));
@@ -212,70 +173,104 @@ class CertificateWatchTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "missing,cannot read",
-        "empty,cannot read",
-        "cut,cannot read",
-        "huge,larger than",
-        "expired,expired",
-        "unsupported,cannot use"
-    })
-    void aBadNewFileIsReportedAndTheOldOneServes(String flaw, String report) throws Exception {
-        KeyFiles own = issue("own", Algorithm.ecp256, 90);
-        CertificateFile old = CertificateFile.read(own.certificate());
-        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
-
-        switch (flaw) {
-            case "missing" -> Files.delete(own.key());
-            case "empty" -> Files.writeString(own.key(), "");
-            case "cut" ->
-                Files.writeString(
-                        own.certificate(), Files.readString(own.certificate()).substring(0, 200));
-            case "huge" -> Files.write(own.certificate(), new byte[2 << 20]);
-            case "expired" -> issue("own", Algorithm.ecp256, 2);
-            default -> issue("own", Algorithm.ed448, 90);
-        }
-        now = day(3);
-        watch.renew();
-
-        assertThat(watch.facts().get("gateway_certificate_REFUSED")).contains(report, "own.");
-        assertServes(watch, old);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"rsa2048,TLSv1.2", "ecp256,TLSv1.2", "ed25519,TLSv1.3"})
-    void aGatewayShakesHands(Algorithm kind, String version) {
-        assertThatCode(() -> shakeHands(kind, version)).doesNotThrowAnyException();
-    }
-
-    /** Expected to fail: see journal/bugs/clients-ed25519-fails-tls-1-2.md. It passes for as long as the bug shows. */
-    @Test
-    @Tag("known-issue")
-    void anEd25519KeyStillFailsUnderTls12() {
-        assertThatExceptionOfType(SSLException.class)
-                .as("this known issue seems cured: move the case to aGatewayShakesHands")
-                .isThrownBy(() -> shakeHands(Algorithm.ed25519, "TLSv1.2"))
-                .withMessageContaining("internal_error");
-    }
-
-    private void shakeHands(Algorithm kind, String version) throws Exception {
+    @CsvSource({"rsa2048,TLSv1.2", "ecp256,TLSv1.2", "ed25519,TLSv1.2", "ed25519,TLSv1.3"})
+    void aGatewayShakesHands(Algorithm kind, String version) throws Exception {
         KeyFiles own = issue("own", kind, 90);
-        CertificateWatch watch = watch(true, issue("link", Algorithm.ecp256, 100), own);
+        CertificateWatch watch = gatewayWith(own);
         SslContext device = deviceTrusting(CertificateFile.read(own.certificate()))
                 .sslProvider(SslProvider.JDK)
                 .protocols(version)
                 .build();
-        TrialHandshake.require(device, Objects.requireNonNull(watch.gateway()));
+
+        assertShakesHands(device, watch);
+    }
+
+    @Nested
+    class WhileAGatewayServes {
+        private KeyFiles own;
+        private CertificateFile old;
+        private CertificateWatch watch;
+
+        @BeforeEach
+        void start() throws Exception {
+            own = issue("own", Algorithm.ecp256, 90);
+            old = CertificateFile.read(own.certificate());
+            watch = gatewayWith(own);
+        }
+
+        @Test
+        void aChainThatIsCutOffIsNotTakenUp() throws Exception {
+            X509Bundle issuer = draft("issuer", Algorithm.ecp256, 100).buildSelfSigned();
+            save("own", draft("own", Algorithm.ecp256, 95).buildIssuedBy(issuer));
+
+            Files.writeString(
+                    own.certificate(), issuer.getCertificatePEM().substring(0, 200), StandardOpenOption.APPEND);
+            watch.renew();
+            assertThat(watch.facts()).containsOnlyKeys("gateway_certificate_REFUSED");
+            assertServes(watch, old);
+
+            Files.writeString(own.certificate(), issuer.getCertificatePEM().substring(200), StandardOpenOption.APPEND);
+            watch.renew();
+            assertServes(watch, CertificateFile.read(own.certificate()));
+        }
+
+        @Test
+        void aChainThatLacksALineBreakBetweenItsBlocksIsNotTakenUp() throws Exception {
+            X509Bundle issuer = draft("issuer", Algorithm.ecp256, 100).buildSelfSigned();
+            X509Bundle leaf = draft("own", Algorithm.ecp256, 95).buildIssuedBy(issuer);
+            save("own", leaf);
+
+            Files.writeString(own.certificate(), leaf.getCertificatePEM().strip() + issuer.getCertificatePEM());
+            watch.renew();
+
+            assertThat(watch.facts().get("gateway_certificate_REFUSED")).contains("own.pem", "line of its own");
+            assertServes(watch, old);
+        }
+
+        @ParameterizedTest
+        @CsvSource({
+            "missing,cannot read",
+            "empty,cannot read",
+            "cut,cannot read",
+            "huge,larger than",
+            "expired,expired",
+            "unsupported,cannot use"
+        })
+        void aBadNewFileIsReportedAndTheOldOneServes(String flaw, String report) throws Exception {
+            switch (flaw) {
+                case "missing" -> Files.delete(own.key());
+                case "empty" -> Files.writeString(own.key(), "");
+                case "cut" ->
+                    Files.writeString(
+                            own.certificate(),
+                            Files.readString(own.certificate()).substring(0, 200));
+                case "huge" -> Files.write(own.certificate(), new byte[2 << 20]);
+                case "expired" -> issue("own", Algorithm.ecp256, 2);
+                default -> issue("own", Algorithm.ed448, 90);
+            }
+            now = day(3);
+            watch.renew();
+
+            assertThat(watch.facts().get("gateway_certificate_REFUSED")).contains(report, "own.");
+            assertServes(watch, old);
+        }
     }
 
     private static void assertServes(CertificateWatch watch, CertificateFile file) throws IOException {
-        SslContext device = deviceTrusting(file).build();
+        assertShakesHands(deviceTrusting(file).build(), watch);
+    }
+
+    private static void assertShakesHands(SslContext device, CertificateWatch watch) {
         assertThatCode(() -> TrialHandshake.require(device, Objects.requireNonNull(watch.gateway())))
                 .doesNotThrowAnyException();
     }
 
     private static SslContextBuilder deviceTrusting(CertificateFile file) {
         return SslContextBuilder.forClient().trustManager(file.certificate()).endpointIdentificationAlgorithm(null);
+    }
+
+    private CertificateWatch gatewayWith(KeyFiles own) throws Exception {
+        return watch(true, issue("link", Algorithm.ecp256, 100), own);
     }
 
     private CertificateWatch watch(boolean isGateway, KeyFiles link, KeyFiles gateway) throws IOException {

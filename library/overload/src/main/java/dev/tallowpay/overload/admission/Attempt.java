@@ -55,7 +55,7 @@ final class Attempt implements Send, WaitQueue.Waiter {
         payment = paid;
         sentAt = now;
         inFlight = true;
-        traffic.spare().sent(now);
+        traffic.answers().sent(now);
         job.send(this);
     }
 
@@ -153,7 +153,7 @@ final class Attempt implements Send, WaitQueue.Waiter {
     public void release() {
         if (inFlight) {
             inFlight = false;
-            traffic.spare().ended();
+            traffic.answers().ended();
         }
     }
 
@@ -205,7 +205,7 @@ final class Attempt implements Send, WaitQueue.Waiter {
     private void landed(long landedAt) {
         release();
         long readyAt = origin == Origin.ARRIVAL ? arrivedAt() : sentAt;
-        traffic.spare().answered(readyAt, sentAt, landedAt, traffic.clock().nanos());
+        traffic.answers().answered(readyAt, sentAt, landedAt, traffic.clock().nanos());
         path.foundOpen();
     }
 

@@ -109,7 +109,7 @@ final class Scheduler {
 
     /** A cold or busy loop may not get to {@link #suspectStall} in time, so whoever cannot outlast a likely stall joins no line. */
     private boolean isRefusedNowOrLate(Attempt attempt, long now) {
-        return spare.longUnanswered(now)
+        return traffic.answers().longUnanswered(now)
                 && !WaitQueue.isPatient(attempt.arrival)
                 && now - attempt.arrivedAt() < QUICK_NANOS;
     }
@@ -159,7 +159,7 @@ final class Scheduler {
     private void foundClosed(Path path, Reason reason, long now) {
         boolean news = !path.closed(now);
         path.foundClosed(now);
-        spare.metClosedPath();
+        traffic.answers().metClosedPath();
         if (news && !lines.isEmpty()) {
             lines.removeRefusable(attempt -> attempt.path.equals(path), now)
                     .forEach(attempt -> backlog.queueOrRefuse(attempt, reason, now));
@@ -171,7 +171,7 @@ final class Scheduler {
      * not for every arrival: a loop that is slowed by it sees no answers either.
      */
     void suspectStall(long now) {
-        if (spare.unanswered(now) && !lines.isEmpty()) {
+        if (traffic.answers().unanswered(now) && !lines.isEmpty()) {
             lines.removeRefusable(attempt -> now - attempt.takenAt > Lines.BRIEF_NANOS, now)
                     .forEach(attempt -> backlog.queueOrRefuse(attempt, Reason.STALLED, now));
         }

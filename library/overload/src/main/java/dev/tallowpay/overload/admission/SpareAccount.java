@@ -69,6 +69,7 @@ final class SpareAccount {
     private final Fleet fleet;
     private final Ceiling ceiling;
     private final Loans loans;
+    private final Answers answers;
     private final OverdueCalls overdue;
     private final Trickle whenIdle;
     private final double ownShare;
@@ -97,16 +98,7 @@ final class SpareAccount {
 
     private int copies;
 
-    private int inFlight;
-    private boolean metClosedPath;
-    private long answeredAt;
-    private long answeredSentAt;
     private long idleTicks;
-
-    /** The first send after the latest answer, or else that answer. Before the first answer, the server's start. */
-    private long awaitedSince;
-
-    private boolean answerCameLast;
 
     /** A first attempt here counts as one. */
     private long ticksSinceTrial;
@@ -115,6 +107,7 @@ final class SpareAccount {
             Population marked,
             Population unmarked,
             RefusedReads reads,
+            Answers answers,
             Fleet fleet,
             SlidingWindow allClasses,
             double share,
@@ -123,14 +116,12 @@ final class SpareAccount {
         this.unmarked = unmarked;
         this.fleet = fleet;
         this.loans = new Loans(marked, unmarked, fleet, allClasses);
-        this.answeredAt = now;
-        this.answeredSentAt = now;
-        this.awaitedSince = now;
         this.ownShare = share;
         this.share = share;
         this.ceiling = new Ceiling(marked, unmarked, reads, now);
         this.reads = reads;
-        this.overdue = new OverdueCalls(now);
+        this.answers = answers;
+        this.overdue = answers.overdue();
         this.whenIdle = new Trickle(IDLE_RATE, 2, now);
     }
 
@@ -177,7 +168,7 @@ final class SpareAccount {
 
     private void countOverdue(long waitedNanos, long now) {
         if (overdue.countDue(now)) {
-            overdue.count(now, inFlight, waitedNanos, ownRate / 1e9);
+            overdue.count(now, answers.inFlight(), waitedNanos, ownRate / 1e9);
         }
         overdueShare = OVERDUE_COST * overdue.most(waitedNanos, ownRate / 1e9) / ownWindow;
     }
@@ -382,42 +373,6 @@ final class SpareAccount {
         return population.part() * (population.steady() < QUIET_RATE ? IDLE_RATE : each * population.steady());
     }
 
-    /** Whether a stall may have begun: calls are out or were turned back, and answers have stopped, or are only to those from before a pause. */
-    boolean unanswered(long now) {
-        return (inFlight >= IDLE_MISSING || metClosedPath)
-                && (now - answeredAt > Lines.BRIEF_NANOS || now - answeredSentAt > SlidingWindow.NANOS);
-    }
-
-    /** The same, for so long that whoever waits would have been refused by now. So it is until a new server's first answer. */
-    boolean longUnanswered(long now) {
-        return inFlight >= IDLE_MISSING && now - awaitedSince > Scheduler.QUICK_NANOS;
-    }
-
-    void metClosedPath() {
-        metClosedPath = true;
-    }
-
-    void sent(long now) {
-        inFlight++;
-        awaitedSince = answerCameLast ? now : awaitedSince;
-        answerCameLast = false;
-    }
-
-    void ended() {
-        inFlight--;
-    }
-
-    /** See {@link OverdueCalls#landed}. */
-    void answered(long readyAt, long sentAt, long landedAt, long now) {
-        metClosedPath = false;
-        answeredAt = now;
-        awaitedSince = now;
-        answerCameLast = true;
-        answeredSentAt = sentAt - answeredSentAt > 0 ? sentAt : answeredSentAt;
-        overdue.landed(readyAt, sentAt, landedAt);
-        overdue.answered(now - readyAt);
-    }
-
     /** @param wanted whether somebody waits for credit; if not, what was refunded is not kept */
     void tick(long now, boolean wanted) {
         credit = wanted || credit() < 1 ? credit : credit - 1;
@@ -426,7 +381,7 @@ final class SpareAccount {
         idleTicks = first > 0 ? 0 : idleTicks + 1;
         ticksSinceTrial++;
         ownRate = ownRate(marked) + ownRate(unmarked);
-        if (ticksSinceTrial > 1 && (inFlight > 0 || overdueShare > 0)) {
+        if (ticksSinceTrial > 1 && (answers.inFlight() > 0 || overdueShare > 0)) {
             countOverdue(0, now);
         }
         learnUsualCharges(

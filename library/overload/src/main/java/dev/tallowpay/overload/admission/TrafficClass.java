@@ -9,6 +9,7 @@ record TrafficClass(
         Population marked,
         Population unmarked,
         RefusedReads reads,
+        Answers answers,
         SpareAccount spare,
         Bookings bookings) {
     Population populationOf(Arrival arrival) {

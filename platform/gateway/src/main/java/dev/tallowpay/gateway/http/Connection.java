@@ -16,18 +16,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What both protocols share, at the socket's end of the pipeline: how old the input is, what the caller makes us
+ * What both protocols share, at the socket's end of the pipeline: which loop serves the caller, what it makes us
  * hold, and for how long. Times are counted in the server's sweeps, so that our own pause is never the caller's fault.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-    /** Input that has waited this long may have filled the receive window. */
-    static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     /** A caller with no more time than this has chosen not to wait. */
     static final long USUAL_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** A few requests, such as one device sends. So little cannot have filled any window. */
-    static final int LITTLE_INPUT_BYTES = 4 * 1024;
 
     private static final Duration MOVE_RETRY = Duration.ofMillis(10);
 
@@ -40,13 +34,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile @Nullable Thread owner = Thread.currentThread();
 
     private final Channel channel;
-    private final InputAge age;
+    private final Intake intake;
     private @Nullable Session session;
 
-    private boolean reading;
-    private boolean lastBufferFull;
-    private long readAt;
-    private boolean abandoning;
     private boolean leaving;
     private boolean lingering;
     private boolean proxied;
@@ -63,8 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Connection(Connections all, Channel channel, long connectedAfter) {
         this.all = all;
         this.channel = channel;
-        this.age = new InputAge(connectedAfter, now());
-        this.readAt = connectedAfter;
+        this.intake = new Intake(this, channel, connectedAfter);
         this.activeIn = all.sweep();
     }
 
@@ -101,31 +90,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
             input.release();
             return;
         }
-        if (!reading) {
-            reading = true;
-            all.horizon().socketRead();
-            // A caller's first requests wait behind its TLS handshake, for as long as each step of that waited for us.
-            age.beginRead(all.horizon().nanos(), session == null ? readAt - age.arrivedAt() : 0);
-            readAt = now();
-        }
-        lastBufferFull = !input.isWritable();
+        intake.onRead(!input.isWritable());
         if (session != null) {
             session.onInput(input.readableBytes());
         }
-        abandoning = abandons();
+        intake.judge();
         context.fireChannelRead(input);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (reading && lastBufferFull) {
-            age.leaveUnread(now());
-        } else if (reading) {
-            age.emptied(all.horizon().nanos());
-        }
-        reading = false;
+        intake.onReadComplete();
         context.fireChannelReadComplete();
-        if (waitedNanos() > BEHIND_NANOS) {
+        if (intake.waitedNanos() > BEHIND_NANOS) {
             flush();
         }
         all.enforceHeldLimit();
@@ -170,7 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 return;
             }
             Connections target = canMove() ? wanted : all;
-            age.beginRead(all.horizon().nanos(), 0);
+            intake.age().beginRead(all.horizon().nanos(), 0);
             all.release(this);
             all = target;
             target.loop().execute(this::arrive);
@@ -182,7 +159,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         all.hold(heldBytes);
         all.adopt(this);
         // No poll of this loop has looked at the socket so far.
-        age.leaveUnread(now());
+        intake.age().leaveUnread(now());
         all.loop().netty().register(channel);
         flushSoon();
         if (all.closing()) {
@@ -192,63 +169,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Whether a request that begins in this read is to be ended without an answer, unless it is {@link #spares spared}. */
-    boolean abandonsRequest() {
-        if (!abandoning && overdue()) {
-            // One read may hold hundreds.
-            abandoning = abandons();
-        }
-        return abandoning;
-    }
-
-    /**
-     * Whether a device's request is abandoned for the link's sake. After a long pause thousands of them wait, each on a
-     * connection of its own, and their refusals would leave as one burst of packets.
-     */
-    boolean abandonsDevice(Inbound request) {
-        return overdue() && all.handler().refusesAsExpired(request) && !all.refusesOneMoreDevice();
-    }
-
-    /** How long the input being read may have waited. */
-    long waitedNanos() {
-        return readAt - age.arrivedAt();
-    }
-
-    /** Of a request that is to be abandoned. If it is not spared, it is counted. */
-    boolean spares(Inbound request) {
-        boolean spared = all.handler().spares(request);
-        if (!spared) {
-            all.countAbandoned();
-            all.handler().abandoned(request);
-        }
-        return spared;
-    }
-
-    /** Whether more input may follow in this turn. */
-    boolean reading() {
-        return reading;
-    }
-
-    /** Whether the last read left input in the socket. */
-    boolean leftInput() {
-        return lastBufferFull;
-    }
-
-    InputAge age() {
-        return age;
-    }
-
-    /** Whether the input being read has waited through a pause that the session has not yet dealt with. */
-    boolean inputWaited() {
-        return !age.pinned() && overdue();
-    }
-
-    private boolean overdue() {
-        return waitedNanos() > PAUSE_NANOS;
-    }
-
-    private boolean abandons() {
-        return all.handler().abandons(age.waitingSince(), age.behindCut());
+    Intake intake() {
+        return intake;
     }
 
     /** After a request that got no prompt answer, the kernel would acknowledge the next in a packet of its own. */
@@ -283,7 +205,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         tokenHash = token == null ? earlier : token.hashCode();
         // A proxy that does not say so still shows by mixing its callers.
         shared = proxied || (earlier != 0 && earlier != tokenHash);
-        all.roll().onRequest(this, request, shared, readAt);
+        all.roll().onRequest(this, request, shared, intake.readAt());
     }
 
     /** Whether its latest request looked like a proxy's or a server's. A device's token changes too, but seldom. */
@@ -294,7 +216,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** For a protocol without pings. */
     void watchWhenQuiet() {
         if (channel instanceof EpollSocketChannel socket) {
-            all.keepAlive().onRequest(socket, readAt);
+            all.keepAlive().onRequest(socket, intake.readAt());
         }
     }
 
@@ -302,24 +224,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void reportAlive(long at) {
         if (channel.isActive() && !lingering && !proxied) {
             all.handler().linkAlive(at);
-        }
-    }
-
-    /** Pushes back on a caller who sends faster than it is served, or does not read. */
-    void setReading(boolean on) {
-        if (on != channel.config().isAutoRead()) {
-            channel.config().setAutoRead(on);
-            if (on) {
-                age.leaveUnread(now());
-            }
-        }
-    }
-
-    /** Lets fresh requests on other connections go ahead of what is left of this one's backlog. */
-    void giveWay() {
-        if (lastBufferFull && age.pinned() && channel.config().isAutoRead()) {
-            setReading(false);
-            all.backlogs().add(() -> execute(() -> setReading(true)));
         }
     }
 
@@ -414,7 +318,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void closeWhenDelivered() {
         if (!lingering) {
             lingering = true;
-            setReading(true);
+            intake.setReading(true);
             new Linger(this, socket()).begin();
         }
     }

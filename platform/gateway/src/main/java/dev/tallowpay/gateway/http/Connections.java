@@ -161,7 +161,7 @@ final class Connections {
     /** When to reset the stream of a device that has waited so long. */
     Duration nextResetIn(long waitedNanos) {
         long span = Math.min(RESET_SPREAD * waitedNanos, LONGEST_RESET_DELAY_NANOS);
-        return waitedNanos > Connection.PAUSE_NANOS && !refusesOneMoreDevice()
+        return waitedNanos > Intake.PAUSE_NANOS && !refusesOneMoreDevice()
                 ? Duration.ofNanos(ThreadLocalRandom.current().nextLong(span))
                 : Duration.ZERO;
     }

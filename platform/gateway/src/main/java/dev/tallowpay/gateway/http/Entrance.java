@@ -52,7 +52,7 @@ final class Entrance {
 
     void admit(EpollSocketChannel channel, long connectedAfter) {
         long waitedNanos = connections.loop().nanos() - connectedAfter;
-        boolean paused = waitedNanos > Connection.PAUSE_NANOS;
+        boolean paused = waitedNanos > Intake.PAUSE_NANOS;
         boolean late = connections.handler().abandons(connectedAfter, false) || paused;
         boolean room = newcomers.size() + waited.size() < HttpServer.BACKLOG;
         if (paused && tls != null && room) {

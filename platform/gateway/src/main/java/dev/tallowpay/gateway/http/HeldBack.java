@@ -52,6 +52,6 @@ final class HeldBack {
 
     /** When a request that arrived then can have been sent. A wait longer than a pause is the business of {@link InputAge#pin}. */
     long sentAfter(long arrivedAt) {
-        return asking ? arrivedAt - Math.clamp(arrivedAt - sentAfter, 0, Connection.PAUSE_NANOS) : arrivedAt;
+        return asking ? arrivedAt - Math.clamp(arrivedAt - sentAfter, 0, Intake.PAUSE_NANOS) : arrivedAt;
     }
 }

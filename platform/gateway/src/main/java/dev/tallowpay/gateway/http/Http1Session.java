@@ -67,12 +67,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     @Override
     public void onInput(int bytes) {
         receivingSince = Math.min(receivingSince, connection.all().sweep());
-        InputAge age = connection.age();
+        InputAge age = connection.intake().age();
         long backlogNanos = connection.all().limits().backlog().toNanos();
         if (age.pinned() && age.seenEmpty() && connection.now() - pinnedAt > backlogNanos) {
             age.unpin(pinnedAt);
         }
-        waitedBytes = connection.inputWaited() ? waitedBytes + bytes : 0;
+        waitedBytes = connection.intake().inputWaited() ? waitedBytes + bytes : 0;
         if (waitedBytes >= HeldBack.MAY_FILL_WINDOW_BYTES) {
             age.pin(age.arrivedAt());
             pinnedAt = connection.now();
@@ -90,10 +90,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
                 sawLastRequest = true;
                 return;
             }
-            Inbound request = Http1Head.read(head, connection.age().arrivedAt());
+            Inbound request = Http1Head.read(head, connection.intake().age().arrivedAt());
             request.cameOn(connection);
             request.keySentAs(decoder.paddedKey());
-            if (connection.idle() && connection.abandonsRequest() && !connection.spares(request)) {
+            if (connection.idle()
+                    && connection.intake().abandonsRequest()
+                    && !connection.intake().spares(request)) {
                 // HTTP/1.1 has no other way to end a request, and no earlier one is in progress here.
                 sawLastRequest = true;
                 connection.abort();
@@ -147,7 +149,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         receiving = null;
         receivingSince = NEVER;
         owesContinue = false;
-        received.request().notReadyBefore(connection.age().arrivedAt());
+        received.request().notReadyBefore(connection.intake().age().arrivedAt());
         // After a defect there is no telling where the next request begins.
         sawLastRequest = received.request().defect() != null || !HttpUtil.isKeepAlive(received.head());
         boolean alone = handling == null && waiting.isEmpty() && !sawLastRequest && !closeAnnounced;
@@ -187,7 +189,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             owesContinue = false;
             context().writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
-        connection.setReading(waiting.size() < HttpLimits.PIPELINE);
+        connection.intake().setReading(waiting.size() < HttpLimits.PIPELINE);
     }
 
     private void respond(Outbound answer, boolean keptAliveByDefault, boolean headOnly) {

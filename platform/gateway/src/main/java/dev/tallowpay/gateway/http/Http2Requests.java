@@ -65,10 +65,11 @@ final class Http2Requests {
         int busy = Math.max(connection.inProgress(), streams.size());
         Inbound request = head.finish();
         connection.enrol(request);
-        request.notReadyBefore(connection.age().arrivedAt());
+        request.notReadyBefore(connection.intake().age().arrivedAt());
         request.setAlone(busy == 0 && input.holdsOneRequest());
-        if ((connection.abandonsRequest() || (fromDevice && connection.abandonsDevice(request)))
-                && !connection.spares(request)) {
+        if ((connection.intake().abandonsRequest()
+                        || (fromDevice && connection.intake().abandonsDevice(request)))
+                && !connection.intake().spares(request)) {
             abandon(id, request);
         } else if (busy >= connection.all().limits().streams()) {
             reset(id, Http2Error.REFUSED_STREAM);
@@ -86,7 +87,8 @@ final class Http2Requests {
             cutShort(id);
             return;
         }
-        Duration delay = fromDevice ? connection.all().nextResetIn(connection.waitedNanos()) : Duration.ZERO;
+        Duration delay =
+                fromDevice ? connection.all().nextResetIn(connection.intake().waitedNanos()) : Duration.ZERO;
         if (delay.isZero()) {
             reset(id, Http2Error.CANCEL);
             return;
@@ -201,7 +203,7 @@ final class Http2Requests {
             close(stream);
         } else if (request != null && (last || request.defect() != null)) {
             stopReceiving(stream, request);
-            request.notReadyBefore(connection.age().arrivedAt());
+            request.notReadyBefore(connection.intake().age().arrivedAt());
             if (stream.declaredBodyBytes != Http2Stream.ANY_LENGTH
                     && stream.declaredBodyBytes != request.body().length) {
                 request.spoil(Defect.MALFORMED);

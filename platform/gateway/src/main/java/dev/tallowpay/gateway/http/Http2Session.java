@@ -90,7 +90,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     public void onInput(int bytes) {
         OptionalLong cutAt = link.onInput(connection.now());
         if (cutAt.isPresent()) {
-            connection.age().pinAtCut(cutAt.getAsLong());
+            connection.intake().age().pinAtCut(cutAt.getAsLong());
             findEndOfBacklog();
         }
     }
@@ -107,16 +107,18 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     /** A fleet of devices with a request each must not get a PING each. A new connection does, since its requests follow its preface. */
     private void sizeUpInput() {
-        boolean little = sawSettings && input.bytes() < Connection.LITTLE_INPUT_BYTES && !connection.leftInput();
-        gatheredInPause = little && connection.inputWaited();
+        boolean little = sawSettings
+                && input.bytes() < Intake.LITTLE_INPUT_BYTES
+                && !connection.intake().leftInput();
+        gatheredInPause = little && connection.intake().inputWaited();
         if (gatheredInPause) {
             connection.delayAcknowledgements();
         }
-        if (!little && connection.inputWaited()) {
-            connection.age().pin(connection.age().arrivedAt());
+        if (!little && connection.intake().inputWaited()) {
+            connection.intake().age().pin(connection.intake().age().arrivedAt());
             findEndOfBacklog();
         }
-        requests().setFromDevice(little && !connection.age().pinned());
+        requests().setFromDevice(little && !connection.intake().age().pinned());
     }
 
     @Override
@@ -128,15 +130,15 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     public void channelReadComplete(ChannelHandlerContext unused) {
         if (failed) {
             input.discard();
-        } else if (!connection.reading()) {
+        } else if (!connection.intake().reading()) {
             try {
                 sizeUpInput();
-                heldBack.read(input.bytes(), connection.age().arrivedAt(), connection.now());
+                heldBack.read(input.bytes(), connection.intake().age().arrivedAt(), connection.now());
                 requests().setDecoding(true);
                 input.decode(this);
                 requests().setDecoding(false);
                 output().sendWhatNowFits();
-                connection.giveWay();
+                connection.intake().giveWay();
             } catch (Http2Exception broken) {
                 if (broken instanceof HeaderListSizeException large
                         && large.streamId() % 2 == 1
@@ -162,8 +164,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private void refuseUndecoded(int id) {
         input.keepToControl();
         requests().setDecoding(false);
-        Inbound request =
-                new Inbound(HttpMethod.POST.name(), "/", connection.age().arrivedAt());
+        Inbound request = new Inbound(
+                HttpMethod.POST.name(), "/", connection.intake().age().arrivedAt());
         request.spoil(Inbound.Defect.HEADERS_TOO_LARGE);
         lastStreamId = id;
         requests().serveWhole(id, request);
@@ -197,7 +199,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             headers.skip(block);
             requests().cutShort(id);
         } else {
-            Http2Head head = new Http2Head(heldBack.sentAfter(connection.age().arrivedAt()));
+            Http2Head head =
+                    new Http2Head(heldBack.sentAfter(connection.intake().age().arrivedAt()));
             headers.decode(block, head);
             requests().start(id, head, block.length, last);
         }
@@ -282,8 +285,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             probesOut--;
         } else if (data == WINDOW_PING) {
             heldBack.replied(connection.now());
-        } else if (data == backlogPing && connection.age().pinned()) {
-            connection.age().unpin(backlogPingAt);
+        } else if (data == backlogPing && connection.intake().age().pinned()) {
+            connection.intake().age().unpin(backlogPingAt);
         }
     }
 

@@ -184,7 +184,7 @@ public final class Inbound {
     /** Whether it has waited through a pause, and can wait as long again, which is what the pause's backlog takes to serve. */
     public boolean outlastsItsBacklog(Deadline deadline, long now) {
         long waited = now - readyAt;
-        return waited > Connection.PAUSE_NANOS
+        return waited > Intake.PAUSE_NANOS
                 && deadline.remainingNanos(now) > Math.max(waited, Connection.USUAL_DEADLINE_NANOS);
     }
 

@@ -77,7 +77,7 @@ class EntranceTest {
                 wires.add(Protocol.HTTP_1.over(gateway.socket()));
                 wires.getLast().send(Call.checkout("k" + i));
             }
-            Thread.sleep(2 * Connection.PAUSE_NANOS / 1_000_000);
+            Thread.sleep(2 * Intake.PAUSE_NANOS / 1_000_000);
             thaw.run();
 
             assertThat(Integer.parseInt(edge.next().attempt().request().getKey().substring(1)))

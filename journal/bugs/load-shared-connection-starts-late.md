@@ -12,4 +12,4 @@
 
 **Cost.** A page that has called 80 times without such a rest is treated as a server.
 
-**Left.** Until then, a connection whose last two requests had the same token is treated as a device's. And a light connection is not watched through a gap of over half a second, so 48 of the 963 in the script still start late.
+**Left.** Until then, a connection whose last two requests had the same token is treated as a device's. And a light connection is not watched through a gap of over half a second, so 48 of the 963 in the script still started late. [That has its own page](load-cut-in-a-gap-starts-late.md).

@@ -47,6 +47,9 @@ final class LinkWatch {
     /** A shorter gap does not end a row of requests. */
     private static final long REST_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A row of requests with so many changes of caller is a server's. A device renews its token too seldom. */
+    private static final int SERVERS_CHANGES = 20;
+
     private final Clock clock;
     private final BiConsumer<Duration, Runnable> timer;
     private final Runnable ping;
@@ -57,7 +60,11 @@ final class LinkWatch {
     private long inputAt;
     private int credit;
     private int inARow;
+    private int changesInARow;
+
+    /** Whether its requests have earned it the watch. Only then does it speak for other callers. */
     private boolean watching;
+
     private boolean pinged;
     private long pingedAt;
     private boolean reached;
@@ -95,18 +102,27 @@ final class LinkWatch {
 
     /** A device that calls now and then is never watched, so it costs no timer and no packet. */
     void onRequest() {
-        if (!watching && inputAt - requestAt < PERIOD_NANOS) {
-            watching = true;
-            lookAfter(PERIOD);
+        boolean rested = inputAt - requestAt >= REST_NANOS;
+        inARow = rested ? 1 : Math.min(inARow + 1, BUSY_CREDIT);
+        changesInARow = rested ? 0 : Math.min(changesInARow + (shared.getAsBoolean() ? 1 : 0), SERVERS_CHANGES);
+        if (!watching) {
+            watching = inputAt - requestAt < PERIOD_NANOS;
+            if (watching || serverMayCall(inputAt)) {
+                lookAfter(PERIOD);
+            }
         }
         credit = watching ? Math.min(credit + 1, MOST_CREDIT) : 0;
-        inARow = inputAt - requestAt < REST_NANOS ? Math.min(inARow + 1, BUSY_CREDIT) : 1;
         requestAt = inputAt;
         pinged = false;
         reached = false;
         if (credit >= BUSY_CREDIT && !hurried) {
             lookAfter(FIRST_LOOKS);
         }
+    }
+
+    /** A server does not wait for one answer before it calls again, so it goes on sending into a cut that began in a gap. */
+    private boolean serverMayCall(long now) {
+        return changesInARow == SERVERS_CHANGES && now - requestAt < REST_NANOS;
     }
 
     /** Takes the place of any look that is to come. */
@@ -125,21 +141,22 @@ final class LinkWatch {
         Delivery state = pinged ? delivery.get() : Delivery.ACKNOWLEDGED;
         cutOff = state == Delivery.RETRANSMITTING;
         boolean quiet = state == Delivery.ACKNOWLEDGED && now - requestAt >= waited.toNanos();
-        if (quiet && pinged) {
+        if (watching && quiet && pinged) {
             reached = true;
             onAlive.accept(pingedAt);
         }
         // A page's few calls are followed by a rest. A PING that is lost in it would date and delay the next call.
         boolean devicesBurst = quiet && !pinged && Math.max(credit, inARow) < BUSY_CREDIT && !shared.getAsBoolean();
-        watching = !cutOff && !devicesBurst && !(quiet && pinged && credit < REQUESTS_PER_PING);
+        watching &= !cutOff && !devicesBurst && !(quiet && pinged && credit < REQUESTS_PER_PING);
         hurried = false;
-        if (watching && quiet) {
+        boolean goesOn = watching || (!cutOff && serverMayCall(now));
+        if (goesOn && quiet) {
             credit = Math.max(0, credit - REQUESTS_PER_PING);
             ping.run();
             pinged = true;
             pingedAt = now;
         }
-        if (watching) {
+        if (goesOn) {
             lookAfter(credit >= BUSY_CREDIT && !reached ? FIRST_LOOKS : PERIOD);
         }
     }

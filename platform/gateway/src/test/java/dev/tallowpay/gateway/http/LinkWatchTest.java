@@ -8,7 +8,10 @@ import dev.tallowpay.rpc.sim.VirtualTime;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkWatchTest {
     private static final long MILLI = 1_000_000;
@@ -28,18 +31,33 @@ class LinkWatchTest {
         return lastHeard;
     }
 
+    private void requests(int count) {
+        IntStream.range(0, count).forEach(_ -> request());
+    }
+
+    private void callInPairs(Duration apart) {
+        shared = false;
+        for (int i = 0; i < 50; i++) {
+            time.pass(apart);
+            requests(2);
+        }
+    }
+
+    private void cutFor(int periods) {
+        delivery = Delivery.RETRANSMITTING;
+        pass(periods);
+    }
+
     private void pass(int periods) {
         time.pass(LinkWatch.PERIOD.multipliedBy(periods));
     }
 
     @Test
     void inputAfterACutIsAsOldAsTheCut() {
-        request();
-        request();
+        requests(2);
         delivery = Delivery.IN_FLIGHT;
         pass(3);
-        delivery = Delivery.RETRANSMITTING;
-        pass(13);
+        cutFor(13);
 
         assertThat(request()).hasValue(2 * MILLI);
         assertThat(request()).isEmpty();
@@ -47,8 +65,7 @@ class LinkWatchTest {
 
     @Test
     void aPingThatCannotLeaveTheMachineShowsACutToo() {
-        request();
-        request();
+        requests(2);
         delivery = Delivery.of(0, 0, 1);
         pass(16);
 
@@ -57,8 +74,7 @@ class LinkWatchTest {
 
     @Test
     void onlyAnAcknowledgedPingShowsThatAQuietLinkIsAlive() {
-        request();
-        request();
+        requests(2);
         delivery = Delivery.IN_FLIGHT;
         pass(4);
         assertThat(foundAlive).isZero();
@@ -70,7 +86,7 @@ class LinkWatchTest {
 
     @Test
     void aBusyCallersPauseIsToldFromACutWithinATenthOfASecond() {
-        IntStream.range(0, 400).forEach(_ -> request());
+        requests(400);
         assertThat(pings).isZero();
 
         time.pass(Duration.ofMillis(100));
@@ -80,8 +96,7 @@ class LinkWatchTest {
 
     @Test
     void aCallerWhoMerelyPausesCostsOnePing() {
-        request();
-        request();
+        requests(2);
         pass(16);
 
         assertThat(pings).isEqualTo(1);
@@ -91,17 +106,16 @@ class LinkWatchTest {
 
     @Test
     void aCutIsSeenOnAConnectionThatWasBusyAndHasBeenIdleForAWhile() {
-        IntStream.range(0, 100).forEach(_ -> request());
+        requests(100);
         pass(8);
-        delivery = Delivery.RETRANSMITTING;
-        pass(16);
+        cutFor(16);
 
         assertThat(request()).isPresent();
     }
 
     @Test
     void theBusiestConnectionIsLeftAloneAfterTenSeconds() {
-        IntStream.range(0, 5_000).forEach(_ -> request());
+        requests(5_000);
         pass(44);
 
         assertThat(pings).isEqualTo(40);
@@ -111,9 +125,8 @@ class LinkWatchTest {
     @Test
     void aDeviceWhoseLinkDropsAfterAFewCallsIsNotHeldToThatTime() {
         shared = false;
-        IntStream.range(0, 20).forEach(_ -> request());
-        delivery = Delivery.RETRANSMITTING;
-        pass(40);
+        requests(20);
+        cutFor(40);
 
         assertThat(pings).isZero();
         assertThat(request()).isEmpty();
@@ -122,9 +135,8 @@ class LinkWatchTest {
     @Test
     void oneCallerWhoKeepsAConnectionBusyIs() {
         shared = false;
-        IntStream.range(0, 100).forEach(_ -> request());
-        delivery = Delivery.RETRANSMITTING;
-        pass(40);
+        requests(100);
+        cutFor(40);
 
         assertThat(request()).isPresent();
     }
@@ -132,10 +144,61 @@ class LinkWatchTest {
     @Test
     void soIsOneWhoKeepsCallingWithShortBreaks() {
         callInPairs(Duration.ofMillis(600));
-        delivery = Delivery.RETRANSMITTING;
-        pass(40);
+        cutFor(40);
 
         assertThat(request()).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 7})
+    void aServersLightConnectionIsWatchedThroughItsGaps(int periodsBeforeTheCut) {
+        callAsALightServer();
+        pass(periodsBeforeTheCut);
+        cutFor(24);
+
+        assertThat(request()).isPresent();
+    }
+
+    /** Or it would excuse the silence of all callers on another link. */
+    @Test
+    void thatWatchVouchesForNobodyAndEndsWithARest() {
+        callAsALightServer();
+        pass(12);
+
+        assertThat(pings).isPositive();
+        assertThat(foundAlive).isZero();
+        assertThat(time.idle()).isTrue();
+    }
+
+    @Test
+    void aDeviceThatPollsAndRenewsItsTokenIsNoServer() {
+        for (int i = 0; i < 200; i++) {
+            shared = i % 50 == 0;
+            pass(4);
+            request();
+        }
+
+        assertThat(pings).isZero();
+    }
+
+    /** Only every other request has a new token, as when each shopper reads and then pays. */
+    private void callAsALightServer() {
+        for (int i = 0; i < 50; i++) {
+            pass(3);
+            shared = i % 2 == 0;
+            request();
+        }
+    }
+
+    /** Expected to fail: see journal/bugs/load-cut-in-a-gap-starts-late.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aCutThatBeginsInAGapOfOneCallersLightConnectionStillGoesUnseen() {
+        callInPairs(Duration.ofMillis(600));
+        pass(2);
+        cutFor(24);
+
+        assertThat(request()).as("this known issue seems cured").isEmpty();
     }
 
     @Test
@@ -144,15 +207,6 @@ class LinkWatchTest {
         pass(40);
 
         assertThat(pings).isZero();
-    }
-
-    private void callInPairs(Duration apart) {
-        shared = false;
-        for (int i = 0; i < 50; i++) {
-            time.pass(apart);
-            request();
-            request();
-        }
     }
 
     @Test

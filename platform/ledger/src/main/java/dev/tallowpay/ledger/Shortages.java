@@ -29,6 +29,9 @@ final class Shortages {
     /** A reservation ends after its payment, the delivery and receipt of an earlier parcel, and its own delivery. */
     private static final int COMMITS_TO_END = 4;
 
+    /** A slower call has met a stall, which says nothing of the next commits. */
+    private static final Duration SLOWEST_COMMIT = Duration.ofMillis(500);
+
     private static final Duration PAUSE_IN_STANDSTILL = Duration.ofMillis(200);
 
     /** So long after the last checkout that met it. */
@@ -62,7 +65,8 @@ final class Shortages {
         Shelf shelf = new Shelf(merchant, sku);
         boolean first = !watches.containsKey(shelf);
         Watch watch = watches.computeIfAbsent(shelf, Watch::new);
-        watch.patience = STANDSTILL.plus(commit.multipliedBy(COMMITS_TO_END));
+        Duration usual = commit.compareTo(SLOWEST_COMMIT) < 0 ? commit : SLOWEST_COMMIT;
+        watch.patience = STANDSTILL.plus(usual.multipliedBy(COMMITS_TO_END));
         watch.add(new Waiter(units, ended), longest);
         if (first) {
             watch.goOn(FIRST_PAUSE);

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +185,70 @@ class StockTest extends Shop {
         }
 
         assertThat(waits).isLessThanOrEqualTo(world.ledgers.size());
+    }
+
+    @Test
+    void thoseWhoMeetOneLedgerWaitUnderASecondInAll() {
+        world.ledgers.stream().skip(1).forEach(ledger -> ledger.host().kill());
+        beginAReplayThatStalls();
+        long began = world.time.elapsedMillis();
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(rejection(buyAsNeighbour("k" + i, 2))).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
+        }
+
+        assertThat(world.time.elapsedMillis() - began).isLessThan(1_000);
+    }
+
+    @Test
+    void oneStalledCallOfTheStoreDoesNotMakeABuyerWaitFourTimesAsLong() {
+        beginAReplayThatStalls();
+        var merchantsShard = world.shardOf(world.subjectOn(1, "shopper:other"));
+        merchantsShard.freeze();
+        world.time.after(Duration.ofSeconds(3), merchantsShard::thaw);
+        List<Reply> replies = new ArrayList<>();
+
+        world.send(0, buyAsNeighbour("k", 2), Duration.ofSeconds(30), replies::add);
+        world.time.pass(Duration.ofMillis(6_500));
+
+        assertThat(replies)
+                .map(reply -> World.answer(reply).getRejection().getReason())
+                .containsExactly(Rejection.Reason.PRICES_UNAVAILABLE);
+    }
+
+    @Test
+    void aCrowdThatIsFourTimesTheStockIsDecidedInItsFirstAttempts() {
+        assertThat(undecidedBesideReplays(0)).isZero();
+    }
+
+    /** Expected to fail: see journal/bugs/shop-replays-keep-a-crowd-undecided.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void butNotWhileEarlierBuyersKeepResending() {
+        assertThat(undecidedBesideReplays(100))
+                .as("this known issue seems cured")
+                .isPositive();
+    }
+
+    /** Of 400 buyers of the last 100 units. */
+    private long undecidedBesideReplays(int resenders) {
+        world.ask(Calls.limit(merchant, "more", "pot", 100, resenders + 100));
+        List<Request.Builder> paid = IntStream.range(0, resenders)
+                .mapToObj(i -> Calls.checkout("shopper:r" + i, "k", merchant, "pot", 1, 100))
+                .toList();
+        paid.forEach(this::place);
+        settle();
+        world.network.delay = Duration.ofMillis(20);
+        paid.forEach(this::keepResending);
+
+        return crowd("k", 400).stream()
+                .filter(answer -> !answer.hasReceipt() && !answer.hasDecline())
+                .count();
+    }
+
+    private void keepResending(Request.Builder request) {
+        world.send(
+                0, request, World.BUDGET, _ -> world.time.after(Duration.ofMillis(20), () -> keepResending(request)));
     }
 
     @Test
@@ -462,15 +527,19 @@ class StockTest extends Shop {
     }
 
     private List<Response> crowd(String key) {
+        return crowd(key, 200);
+    }
+
+    private List<Response> crowd(String key, int buyers) {
         List<Response> answers = new ArrayList<>();
-        for (int i = 0; i < 200; i++) {
+        for (int i = 0; i < buyers; i++) {
             world.send(
                     i % 2,
                     Calls.checkout("shopper:c" + i, key, merchant, "pot", 1, 100),
                     World.BUDGET,
                     reply -> answers.add(World.answer(reply)));
         }
-        world.time.runUntil(() -> answers.size() == 200);
+        world.time.runUntil(() -> answers.size() == buyers);
         return answers;
     }
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.system.TestCluster.Answer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -121,9 +123,12 @@ class RotationTest extends CommandTest {
 
         try (Bearer old = new Bearer(Cluster.open(a), ANN)) {
             assertThat(old.statuses(gateways)).containsExactly(200, 200);
+            CompletableFuture<Answer> asItWakes;
             try (var _ = Freeze.of(Cluster.open(b), "gateway-1")) {
                 rotateAndRetire(a, "token");
+                asItWakes = old.read(gateways.get(1));
             }
+            assertThat(asItWakes.join().status()).isNotEqualTo(200);
             assertThat(old.statuses(gateways)).containsExactly(401, 401);
         }
         try (Bearer current = new Bearer(Cluster.open(a), ANN)) {

@@ -11,6 +11,6 @@ An application's own time must stand, and no builder has a getter, so the guard 
 
 **Rejected.** With pings every 10 s, a stock server hangs up on a long quiet call. An interceptor cannot reach its channel's `enterIdle`. A second channel, as over HTTP, would outlive the first one's `shutdown`.
 
-**Test.** `KeepAliveTest`, and [the script](../../harness/finds/clients-grpc-keeps-silent-connection/run). Both failed before.
+**Test.** `KeepAliveTest`, and [the script](../../harness/finds/clients-grpc-keeps-silent-connection/run). Both failed before. A call that a stock server left quiet for 16 minutes was still answered.
 
 **Cost.** A cut of over 20 s now ends the calls and streams that might have outlasted it. Without epoll, or behind a proxy that still acknowledges, only the ping finds the silence; that was not run.

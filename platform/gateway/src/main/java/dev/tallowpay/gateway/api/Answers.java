@@ -55,13 +55,13 @@ final class Answers {
                 .with(Header.ACCEPT_ENCODING, bad.problem == Problem.ENCODED_BODY ? "identity" : null);
     }
 
-    Outbound to(Verdict verdict, String caller, boolean write) {
+    Outbound to(Verdict verdict, String caller, Effect effect) {
         return switch (verdict.reply()) {
-            case Reply.Answer answer -> answered(answer, verdict, caller, write);
+            case Reply.Answer answer -> answered(answer, verdict, caller, effect);
             case Reply.Refused refused ->
-                hinted(refused(problemOf(refused.cause()), write), verdict.retryAfterNanos(), verdict.ticket());
+                hinted(refused(problemOf(refused.cause()), effect), verdict.retryAfterNanos(), verdict.ticket());
             case Reply.Unknown unknown ->
-                hinted(unknown(problemOf(unknown.cause()), write), verdict.retryAfterNanos(), verdict.ticket());
+                hinted(unknown(problemOf(unknown.cause()), effect), verdict.retryAfterNanos(), verdict.ticket());
         };
     }
 
@@ -74,26 +74,29 @@ final class Answers {
     }
 
     /** For an attempt that is refused unread. */
-    Outbound unbooked(Problem problem, boolean write, RandomGenerator random) {
-        return hinted(refused(problem, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
+    Outbound unbooked(Problem problem, Effect effect, RandomGenerator random) {
+        return hinted(refused(problem, effect), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
     }
 
     /** For an attempt whose token could not be checked. */
-    Outbound to(Undecided token, Optional<Hint> booked, boolean write, RandomGenerator random) {
+    Outbound to(Undecided token, Optional<Hint> booked, Effect effect, RandomGenerator random) {
         String detail = token.reason() + "; this attempt did nothing, so send it again after Retry-After";
         Hint hint = booked.orElseGet(
                 () -> new Hint(token.waitNanos() + random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null));
-        return hinted(
-                problem(problemOf(token.cause()), detail, _ -> {}).with(Header.OUTCOME, write ? REFUSED : null),
-                hint.retryAfterNanos(),
-                hint.ticket());
+        Problem problem = problemOf(token.cause());
+        Outbound answer = effect == Effect.BROWSERS_WRITE
+                ? unknown(problem, effect)
+                : problem(problem, detail, _ -> {}).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
+        return hinted(answer, hint.retryAfterNanos(), hint.ticket());
     }
 
-    private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, boolean write) {
+    private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, Effect effect) {
         try {
             Response response = answer.as(Response.parser());
             if (response.hasRejection()) {
-                return rejected(response.getRejection(), verdict).with(Header.OUTCOME, write ? REFUSED : null);
+                Outbound rejected = rejected(response.getRejection(), verdict, effect);
+                boolean unlabelled = effect.writes() && rejected.header(Header.OUTCOME) == null;
+                return unlabelled ? rejected.with(Header.OUTCOME, REFUSED) : rejected;
             }
             if (response.hasAwaited()) {
                 throw new IllegalArgumentException("the edge has not waited for the credit");
@@ -101,12 +104,12 @@ final class Answers {
             Outbound settled = response.hasDecline()
                     ? declined(response).with(Header.OUTCOME, NOT_APPLIED)
                     : new Outbound(Results.status(response), JSON, Results.write(writer, response, caller))
-                            .with(Header.OUTCOME, write ? APPLIED : null);
+                            .with(Header.OUTCOME, effect.writes() ? APPLIED : null);
             return settled.with(Header.REPLAYED, response.getReplayed() ? "true" : null);
         } catch (RuntimeException e) {
             // Perhaps from a newer version. The write may well have been applied.
             LOG.log(Level.ERROR, "could not understand an answer from the pricing tier", e);
-            return hinted(unknown(Problem.UNAVAILABLE, write), SETTLEMENT_NANOS, null);
+            return hinted(unknown(Problem.UNAVAILABLE, effect), SETTLEMENT_NANOS, null);
         }
     }
 
@@ -140,7 +143,7 @@ final class Answers {
         });
     }
 
-    private Outbound rejected(Rejection rejection, Verdict verdict) {
+    private Outbound rejected(Rejection rejection, Verdict verdict, Effect effect) {
         return switch (rejection.getReason()) {
             case KEY_REUSED ->
                 problem(Problem.KEY_REUSED, "this key belongs to a request that asked for something else", _ -> {});
@@ -159,14 +162,14 @@ final class Answers {
                         _ -> {});
             case ORDER_NOT_SETTLED ->
                 hinted(
-                        refused(Problem.ORDER_NOT_SETTLED, true),
+                        refused(Problem.ORDER_NOT_SETTLED, effect),
                         Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
                         verdict.ticket());
             case TOKEN_KEY_RETIRED -> to(Problem.INVALID_TOKEN.because("the token's key has been retired"), false);
-            case ISSUERS_OUTDATED -> hinted(refused(Problem.UNAVAILABLE, true), NEW_VIEW_NANOS, null);
-            case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, true), OPERATOR_NANOS, null);
+            case ISSUERS_OUTDATED -> hinted(refused(Problem.UNAVAILABLE, effect), NEW_VIEW_NANOS, null);
+            case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, effect), OPERATOR_NANOS, null);
             case PRICES_UNAVAILABLE, ARCHIVE_UNAVAILABLE ->
-                hinted(refused(Problem.UNAVAILABLE, true), verdict.retryAfterNanos(), verdict.ticket());
+                hinted(refused(Problem.UNAVAILABLE, effect), verdict.retryAfterNanos(), verdict.ticket());
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
         };
     }
@@ -182,15 +185,18 @@ final class Answers {
         };
     }
 
-    private Outbound refused(Problem problem, boolean write) {
+    private Outbound refused(Problem problem, Effect effect) {
+        if (effect == Effect.BROWSERS_WRITE) {
+            return unknown(problem, effect);
+        }
         return fixed(refusedBodies, problem, "this attempt did nothing; send the same request after Retry-After")
-                .with(Header.OUTCOME, write ? REFUSED : null);
+                .with(Header.OUTCOME, effect.writes() ? REFUSED : null);
     }
 
-    private Outbound unknown(Problem problem, boolean write) {
-        if (!write) {
+    private Outbound unknown(Problem problem, Effect effect) {
+        if (!effect.writes()) {
             // Its call was lost in flight, which is a timeout and no refusal.
-            return refused(Problem.EXPIRED, false);
+            return refused(Problem.EXPIRED, effect);
         }
         // A 429 promises that nothing was done.
         Problem vague = problem.status == 429 ? Problem.OVERLOADED : problem;

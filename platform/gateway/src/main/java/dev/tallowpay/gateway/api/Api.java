@@ -144,7 +144,7 @@ public final class Api implements RequestHandler {
     @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
         Target target = Target.match(request);
-        Exchange exchange = new Exchange(target == null ? null : target.route(), cors.listedOrigin(request), respond);
+        Exchange exchange = new Exchange(request, target == null ? null : target.route(), respond);
         boolean read = request.methodIs("GET") || request.methodIs("HEAD");
         try {
             exchange.requestId = AttemptHeaders.requestId(request, random);
@@ -227,7 +227,7 @@ public final class Api implements RequestHandler {
         long waited = clock.nanos() - request.readyAt();
         if (crowd != null && request.header(Header.RETRY_TICKET) == null && crowd.throttles(waited)) {
             edge.dismissed(route.flow, request.readyAt(), Cause.UNFAIR);
-            return answers.unbooked(Problem.UNFAIR, route.write(), random);
+            return answers.unbooked(Problem.UNFAIR, Effect.of(request, route), random);
         }
         // Booking it costs two microseconds more. Left unread, its device would have to ask for room.
         if (request.alone() && !deadline.expiredAt(clock.nanos())) {
@@ -240,7 +240,8 @@ public final class Api implements RequestHandler {
         edge.dismissed(route.flow, request.readyAt(), crowd != null && crowds.prevail() ? Cause.UNFAIR : Cause.EXPIRED);
         // Callers come back after `unread`, which a lasting overload has no room for.
         boolean full = waited <= STALE_NANOS && crowds.overflows(route.flow);
-        Outbound unread = answers.unbooked(full ? Problem.OVERLOADED : Problem.UNREAD, route.write(), random);
+        Outbound unread =
+                answers.unbooked(full ? Problem.OVERLOADED : Problem.UNREAD, Effect.of(request, route), random);
         // Headers do not tell a crowd from its bystanders.
         return crowds.prevail() ? unread : unread.with(other -> dismissLike(request, route, other));
     }
@@ -253,6 +254,7 @@ public final class Api implements RequestHandler {
                     && other.methodIs(route.method)
                     && other.target().equals(first.target())
                     && Objects.equals(cors.listedOrigin(other), cors.listedOrigin(first))
+                    && Effect.of(other, route) == Effect.of(first, route)
                     && AttemptHeaders.attemptNumber(other) > 0
                     && !spares(other);
             if (!alike) {
@@ -320,8 +322,7 @@ public final class Api implements RequestHandler {
                     edge.unchecked(
                             headAsClaimed(undecided.claimed()),
                             undecided.waitNanos(),
-                            hint -> exchange.end(
-                                    answers.to(undecided, hint, target.route().write(), random)));
+                            hint -> exchange.end(answers.to(undecided, hint, exchange.effect, random)));
             }
         }
 
@@ -341,6 +342,7 @@ public final class Api implements RequestHandler {
     /** What every answer needs from its request. */
     private final class Exchange implements Consumer<Verdict> {
         final @Nullable Route route;
+        final Effect effect;
         final @Nullable AsciiString origin;
         final Consumer<Outbound> respond;
         final long startedAt = clock.nanos();
@@ -354,8 +356,9 @@ public final class Api implements RequestHandler {
         Crowds.@Nullable Crowd crowd;
         boolean stale;
 
-        Exchange(@Nullable Route route, @Nullable AsciiString origin, Consumer<Outbound> respond) {
-            this.origin = origin;
+        Exchange(Inbound request, @Nullable Route route, Consumer<Outbound> respond) {
+            this.effect = Effect.of(request, route);
+            this.origin = cors.listedOrigin(request);
             this.route = route;
             this.respond = respond;
         }
@@ -366,7 +369,7 @@ public final class Api implements RequestHandler {
             if (!stale) {
                 crowds.ended(requireNonNull(route).flow, crowd, verdict);
             }
-            end(answers.to(verdict, caller, requireNonNull(route).write()));
+            end(answers.to(verdict, caller, effect));
         }
 
         /** The wait is no latency, so the request is timed up to its first page. */
@@ -374,7 +377,7 @@ public final class Api implements RequestHandler {
             long tookNanos = clock.nanos() - startedAt;
             edge.triage().heard(first);
             edge.awaitEvents(attempt, first, until, last -> {
-                Outbound answer = answers.to(last, caller, false);
+                Outbound answer = answers.to(last, caller, effect);
                 metrics.answered(route, answer.status(), tookNanos);
                 send(answer);
             });

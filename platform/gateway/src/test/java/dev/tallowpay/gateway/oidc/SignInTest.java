@@ -361,6 +361,20 @@ class SignInTest {
     }
 
     @Test
+    void aPageWhoseTokenCannotBeCheckedIsPromisedNothing() throws Exception {
+        provider.status = 500;
+        start();
+
+        try (Wire wire = wire(Protocol.HTTP_2)) {
+            Call call = checkout(provider.token(EC, "ann")).set("origin", "https://shop.example");
+
+            assertThat(wire.call(call.set("deadline-ms", "3000")).headers())
+                    .containsEntry("outcome", "unknown")
+                    .containsKey("retry-after");
+        }
+    }
+
+    @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aRequestThatCannotOutwaitItsKeyGetsATicket() throws Exception {
         provider.status = 500;

@@ -6,7 +6,7 @@
 
 **Cause.** gRPC's keep-alive is off by default, so only the kernel's limit on retransmissions ends such a connection.
 
-**Fix.** `GrpcGuard.channel` turns keep-alive on, with the 5 minutes that a stock server permits. What counts is that gRPC then sets `TCP_USER_TIMEOUT`. Calls were answered again after 20.5 and 20.7 s.
+**Fix.** `GrpcGuard.channel` turns keep-alive on, with the 5 minutes that a stock server permits. What counts is that gRPC then sets `TCP_USER_TIMEOUT`. Calls were answered again after 20.5 and 20.7 s, and after 20 s in an outside test at 200 calls a second.
 An application's own time must stand, and no builder has a getter, so the guard reads the builder's field. Where it cannot, it changes nothing.
 
 **Rejected.** With pings every 10 s, a stock server hangs up on a long quiet call. An interceptor cannot reach its channel's `enterIdle`. A second channel, as over HTTP, would outlive the first one's `shutdown`.

@@ -66,6 +66,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -288,6 +289,29 @@ class GrpcGuardTest {
             Thread.sleep(10);
         }
         assertThat(handled).hasValue(1_200);
+    }
+
+    /** Expected to fail: see journal/bugs/clients-grpc-streams-pass-the-bound.md. It passes for as long as the bug shows. */
+    @Test
+    @Tag("known-issue")
+    void streamsStillPileUpAtAPeerThatAnswersNothing() throws IOException {
+        Channel channel = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(
+                        InProcessServerBuilder::directExecutor,
+                        (question, reply) -> handled.addAndGet(question.length())))
+                .directExecutor()));
+        var brief = CallOptions.DEFAULT.withDeadlineAfter(300, TimeUnit.MILLISECONDS);
+        var unanswered = IntStream.range(0, 64)
+                .mapToObj(i -> ClientCalls.futureUnaryCall(channel.newCall(TALK, brief), ""))
+                .toList();
+        unanswered.forEach(call -> assertThatThrownBy(call::get).hasCauseInstanceOf(RuntimeException.class));
+
+        for (int i = 0; i < 200; i++) {
+            ClientCalls.futureUnaryCall(channel.newCall(TALK, CallOptions.DEFAULT), "?");
+        }
+
+        assertThat(handled)
+                .as("this known issue seems cured: expect only probes")
+                .hasValue(200);
     }
 
     @Test

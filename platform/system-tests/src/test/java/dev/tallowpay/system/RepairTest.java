@@ -10,6 +10,7 @@ import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
@@ -21,6 +22,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -163,6 +166,29 @@ class RepairTest extends CommandTest {
             assertRefused("runs with another link.key", "recover", "--dir", missed);
             assertThat(statuses(control, newest)).containsExactly("401");
             assertThat(statuses(control, old)).containsExactly("401");
+            assertThat(cluster.balance("shopper:ann")).isEqualTo(100_000_001);
+        }
+    }
+
+    @Test
+    void aRecoveryThatEndedWithItsCharterCanBeRepeated() throws IOException {
+        Path d = dir.resolve("d");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            Cluster control = cluster.control();
+            cluster.write("operator:o", "POST /v1/top-ups", "k", "{\"shopper\": \"ann\", \"amount\": 1}");
+            control.killAll();
+            control.reload();
+            Folders.delete(control.folder().list(d, "control-*").getFirst());
+            ClusterState lost = control.view();
+            control.learn(
+                    Charters.recover(lost, Set.of(lost.getHosts(0).getName()), ClusterState::getSpec, new Random(1)));
+
+            // The charter's own member starts with the agent, and may lead in time or not.
+            assertThat(tallowpay("recover", "--dir", d))
+                    .satisfiesAnyOf(
+                            Shell.Result::ok, again -> assertThat(again.err()).contains("needs no recovery"));
+
+            tallowpay("up", "--dir", d).ok();
             assertThat(cluster.balance("shopper:ann")).isEqualTo(100_000_001);
         }
     }

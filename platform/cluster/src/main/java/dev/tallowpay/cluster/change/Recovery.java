@@ -30,7 +30,7 @@ public record Recovery(Cluster cluster, Consumer<String> progress) {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     public void run() {
-        if (!cluster.view().getFounded()) {
+        if (!cluster.view().getFounded() && !cluster.view().hasPredecessor()) {
             throw new InputException(
                     cluster.dir() + " has never been part of a running cluster; run this on a host that has");
         }

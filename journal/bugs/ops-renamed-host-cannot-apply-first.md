@@ -11,3 +11,5 @@
 **Tests.** `HostsTest.aHostThatIsGivenItsDnsNameAppliesThatItself` failed before. The script holds, and now also requires exit 0 and a checkout.
 
 **Cost.** A look-up of both names, for a node whose address changes.
+
+**Since [the control group](../control-group.md),** a running host keeps its address: `apply` refuses, and says to stop that host first. The script went with the old mechanism, and the test has the new steps.

@@ -10,6 +10,8 @@
 
 **A fault of the first version,** found by reading it: `apply` sent the spec in force again if its text was the same, and so with that mark. Host b could then not be given the others' heap. `apply` now takes the mark off.
 
+**Other nodes moved too,** as a model-run check of a rolling upgrade showed. With two groups, adding d made the control group even the hosts out. It moved store-0 there, and then refused store-2 of the same group, with exit code 2. Such a spec now moves nothing: `ApplyTest.aHostThatIsOnlyAddedGetsNoOtherNodesUntilTheNextApply`, in the control module.
+
 **Test.** `SetupTest.aHostKeepsItsOwnSettingsWhenHostsAreAddedUnlessItHasMissedAnApply`, `ReplacementTest.anEditThatOnlyAddsTheHostBecomesTheTopology`, and the script of this name. Before the fix, that showed both the lost heap and the exit code 2.
 
 **Cost.** One optional field in the spec. A host on an earlier release ignores it, and takes the spec's settings as before.

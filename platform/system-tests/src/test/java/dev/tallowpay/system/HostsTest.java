@@ -130,6 +130,7 @@ class HostsTest extends CommandTest {
                     .extracting(Slot::name)
                     .doesNotContain("store-2");
             tallowpay("apply", "--dir", a).ok();
+            assertThat(Cluster.open(a).view().getSpec().hasAddsHostsTo()).isFalse();
             tallowpay("down", "--dir", dir.resolve("b")).ok();
             assertThat(acknowledged).allMatch(order -> order.settle(cluster).replayed());
         }

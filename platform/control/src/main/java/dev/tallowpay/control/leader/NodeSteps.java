@@ -1,6 +1,7 @@
 package dev.tallowpay.control.leader;
 
 import dev.tallowpay.control.plan.HostChooser;
+import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.Routes;
@@ -97,7 +98,7 @@ record NodeSteps(Observations heard, Absences absences) {
                 Host emptiest =
                         Collections.min(usable, Comparator.comparing(host -> loads.getOrDefault(host.getName(), 0)));
                 boolean uneven = loads.getOrDefault(emptiest.getName(), 0) + 1 < loads.getOrDefault(node.getHost(), 0);
-                if (!draft.isWelcome(node) || (uneven && draft.state().getApplying())) {
+                if (!draft.isWelcome(node) || (uneven && Specs.evensOut(draft))) {
                     loads.merge(node.getHost(), -1, Integer::sum);
                     loads.merge(emptiest.getName(), 1, Integer::sum);
                     add(draft, successor(draft, node, emptiest), emptiest);

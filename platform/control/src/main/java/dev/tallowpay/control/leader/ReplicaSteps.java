@@ -95,7 +95,7 @@ record ReplicaSteps(Observations heard, Absences absences) {
 
     /** Only during an apply, so that neither a repair nor the operator's choice of a host is undone unasked. */
     void balance(Draft draft) {
-        if (!draft.state().getApplying()) {
+        if (!Specs.evensOut(draft)) {
             return;
         }
         HostChooser chooser = new HostChooser(draft);

@@ -35,6 +35,11 @@ public final class Specs {
         return tier == Tier.STORE ? cluster.state().getSpec().getReplicas() : hosts >= 5 ? 5 : hosts >= 3 ? 3 : 1;
     }
 
+    /** Whether nodes move to even the hosts out. A host that was added for a lost replica must stay free for it. */
+    public static boolean evensOut(Cluster cluster) {
+        return cluster.state().getApplying() && !cluster.state().getSpec().hasAddsHostsTo();
+    }
+
     /** The same spec as an ordinary one, whose settings of tiers every host takes. */
     public static Spec withAllSettings(Spec spec) {
         return spec.toBuilder().clearAddsHostsTo().build();

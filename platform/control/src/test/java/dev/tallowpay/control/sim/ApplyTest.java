@@ -73,6 +73,23 @@ final class ApplyTest {
         assertThat(sim.node("store-2").getFolder()).matches(folder);
     }
 
+    /** Or a replica of the lost one's group could get there first, and the rest of 'replace --host' would be refused. */
+    @Test
+    void aHostThatIsOnlyAddedGetsNoOtherNodesUntilTheNextApply() {
+        Spec.Builder three = Topologies.spec(HOSTS, 2, 3);
+        Spec.Builder four = Topologies.spec(HOSTS + " d", 2, 3);
+        List.of(three, four).forEach(spec -> Topologies.size(spec, Tier.GATEWAY).setNodes(4));
+        Sim sim = Sim.of(3, three);
+
+        sim.finish(sim.apply(four.clone().setAddsHostsTo(sim.cluster().state().getSpecVersion())));
+        assertThat(sim.cluster().nodes(node -> node.getHost().equals("d"))).isEmpty();
+
+        sim.finish(sim.apply(four));
+        assertThat(sim.cluster().nodes(node -> node.getHost().equals("d")))
+                .extracting(Node::getTier)
+                .contains(Tier.GATEWAY, Tier.STORE);
+    }
+
     @Test
     void aNumberOfAClosedGroupIsNotUsedAgain() {
         Sim sim = Sim.of(2, Topologies.spec(HOSTS, 2, 3));

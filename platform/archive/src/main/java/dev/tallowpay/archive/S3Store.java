@@ -3,7 +3,6 @@ package dev.tallowpay.archive;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -170,7 +168,10 @@ final class S3Store implements ObjectStore {
             return call.run();
         } catch (NoSuchKeyException e) {
             throw new NoSuchFileException(urlOf(name));
-        } catch (SdkException | UncheckedIOException e) {
+        } catch (IllegalArgumentException badName) {
+            throw badName;
+        } catch (RuntimeException e) {
+            // Not only the library's own: a client that another thread has closed throws those of its pools.
             throw new IOException(urlOf(name) + ": " + e.getMessage(), e);
         }
     }

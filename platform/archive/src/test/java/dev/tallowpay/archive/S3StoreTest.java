@@ -1,5 +1,7 @@
 package dev.tallowpay.archive;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @SuppressWarnings("NullAway.Init")
@@ -24,6 +27,19 @@ class S3StoreTest extends ObjectStoreContract {
     static void start() throws IOException, InterruptedException {
         server = new LocalS3(root);
         store = server.location().open();
+    }
+
+    /** A replica closes it beside other threads' calls, when the archive moves or the node stops. */
+    @Test
+    void aClosedStoreFailsAsOneThatIsDown() {
+        ObjectStore closed = server.location().open();
+        closed.close();
+
+        assertThatIOException().isThrownBy(() -> closed.list("a", "", 1));
+        assertThatIOException().isThrownBy(() -> closed.putOnce("a/b", new byte[1]));
+        assertThatIOException().isThrownBy(() -> closed.get("a/b"));
+        assertThatIOException().isThrownBy(() -> closed.get("a/b", 0, 1));
+        assertThatIOException().isThrownBy(() -> closed.delete("a/b"));
     }
 
     @Override

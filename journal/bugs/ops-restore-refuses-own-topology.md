@@ -14,3 +14,5 @@ Moving all replicas to one host at the restore was rejected on paper: it drops a
 **Tests.** `BlueprintTest.aClusterThatReplaceHasLeftOnTwoStoreHostsIsRestored` and `itsOwnFolderStillOpensAfterAColdStart`, which both failed without the fix, and [the script](../../harness/finds/ops-restore-refuses-own-topology/run).
 
 **Cost.** The restored cluster has two store hosts too, with replicas dealt in turn, so one holds each group's majority until an `apply`.
+
+`replace` now adds no second store host, so the script has commit `1120b0c4` make the backup.

@@ -1,6 +1,8 @@
 package dev.tallowpay.archive;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -57,8 +59,15 @@ public record ArchiveLocation(
         return url.startsWith("/");
     }
 
-    /** Whatever their credentials. */
+    /** Whatever their credentials, and whichever links lead to a folder. */
     public boolean isSamePlace(ArchiveLocation other) {
+        if (isFolder() && other.isFolder()) {
+            try {
+                return Files.isSameFile(Path.of(url), Path.of(other.url));
+            } catch (IOException notMountedHere) {
+                // Only the names can tell.
+            }
+        }
         return Path.of(url).normalize().equals(Path.of(other.url).normalize())
                 && Objects.equals(endpoint, other.endpoint);
     }

@@ -93,6 +93,11 @@ record CutChoice(String cluster, ArchivedCut cut, Instant lastHeard) {
         if (begun.stream().anyMatch(other -> !other.equals(last) && other.end().isAfter(from))) {
             throw new InputException("several clusters wrote to this archive at once; choose one:" + described);
         }
+        if (begun.size() > 1 && last.cluster().timeOfCut(last.until(to)).isEmpty()) {
+            throw new InputException(
+                    "the latest cluster, %s, has no cut, as before its 'accept-loss'. To do without its writes, choose an earlier one:%s"
+                            .formatted(last.cluster().id(), described));
+        }
         Map<String, Instant> inherited = inheritedBy(last, all);
         for (Life other : begun.subList(0, begun.size() - 1)) {
             Instant kept = inherited.getOrDefault(other.cluster().id(), Instant.MIN);

@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster.start;
 
+import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.InputException;
@@ -94,9 +95,10 @@ public final class Startup {
     }
 
     /** The store would wait for the archive in its old place. */
-    private boolean hasMovedArchive() {
-        Optional<ArchiveSettings> inForce = ArchiveSettings.of(cluster.view());
-        return inForce.isPresent() && !inForce.equals(cluster.topology().archive());
+    boolean hasMovedArchive() {
+        Optional<ArchiveLocation> inForce = ArchiveSettings.of(cluster.view()).map(ArchiveSettings::location);
+        return inForce.isPresent()
+                && !inForce.equals(cluster.topology().archive().map(ArchiveSettings::location));
     }
 
     /** It waits only if the cluster has yet to be founded, or to learn this machine's address. */

@@ -85,6 +85,28 @@ class CutChoiceTest {
         assertThatThrownBy(this::latest).hasMessageContaining("that the archive has of " + id(2));
     }
 
+    /** A group ships nothing until its loss is accepted. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRestoredClusterWithoutACutNeitherHidesTheEarlierOneNorIsPassedOver(int shipping) throws IOException {
+        ship(cluster(1), 100, 200);
+        ship(
+                restored(2, 1, 200).addGroups(Group.newBuilder().setId(1).setStage(Group.Stage.SERVING)),
+                shipping,
+                300,
+                400);
+        archive.putOnce(id(2) + "/groups/" + shipping, new byte[0]);
+
+        assertThatThrownBy(this::latest)
+                .hasMessageContaining("the latest cluster, %s, has no cut", id(2))
+                .hasMessageContaining("--cluster %s  from %s", id(1), at(100));
+        assertThat(upTo(200).cluster()).isEqualTo(id(1));
+        assertThat(CutChoice.in(archive, Optional.of(id(1)), Optional.empty())
+                        .cut()
+                        .time())
+                .isEqualTo(at(200));
+    }
+
     @Test
     void aNewClusterDoesNotHideAnOldOne() throws IOException {
         ship(cluster(1), 100, 200);

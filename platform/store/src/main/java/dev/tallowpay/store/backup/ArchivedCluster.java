@@ -111,7 +111,9 @@ public final class ArchivedCluster {
     private Set<Integer> lastGroups() throws IOException {
         ClusterState known = lastView(FIRST_GROUP).orElse(null);
         if (known == null) {
-            return Set.of(FIRST_GROUP);
+            Set<Integer> shipping = new TreeSet<>(GroupObjects.groupsIn(store, id));
+            shipping.add(FIRST_GROUP);
+            return shipping;
         }
         Set<Integer> groups = new TreeSet<>(shapeOf(known).keySet());
         List<Integer> former = new Cluster(known).formerGroups();

@@ -5,15 +5,19 @@ A model-run review of 9305d1e7 listed the tests that had been eased after they f
 | Test or allowance | Now |
 |---|---|
 | `SimulatedDrillTest`: 90% of tickets kept, not 95% | Restored. Two seeds then failed, and [were fixed](bugs/tickets-give-way-to-unmarked-callers.md). |
-| A second admission test, with an eased workload | **Open.** The report names no test, and it was not found. |
+| A second admission test, with an eased workload | **Not identified.** The report names no test. In the commit that eased the first, three cases left passing tests of `AmplificationTest`: two seeds of 160 gateways, and one frozen gateway of twelve. All three are expected failures with known issues. Earlier drafts of that commit are not in the history. |
 | `DamagedFolderTest` no longer flipped a frame's header | `aRottedFrameHeaderStopsNoRebuildAndItsSegmentIsDropped` has that case. |
 | The simulation left out seed 963's fault | The bug is fixed. Its `Machine.diskSound` is narrower than before, and `LateFounderTest` is the expected failure for that. |
-| `StockTest`: buyers of reserved units waited 1 s in all | [Eased with a fix](bugs/shop-slow-wait-times-out-the-crowd.md) that made the wait longer. A second reader had each wait bounded. |
-| `BlockedDiskTest` sends its flood 64 at a time | **Open.** Not restored. |
-| `AbortedDrillTest` accepts a broken promise when descriptors are short | **Open.** The gateway shares the drill's limit. |
-| Raft's judge forgets some votes; `RotationTest`'s woken spare; `FetchTest`'s second read; the floor under a script's 100% | **Open.** Nobody else has judged them. |
+| `StockTest`: buyers of reserved units waited 1 s in all | The old form takes 1,768 ms. It summed one wait at each of two ledgers, and a buyer must now [outwait a reservation of 500 ms](bugs/shop-slow-wait-times-out-the-crowd.md), so both cannot hold. `thoseWhoMeetOneLedgerWaitUnderASecondInAll` has the old limit for one ledger. |
+| `BlockedDiskTest` sent its flood 64 at a time | It floods at once again, but with elections held off: 8 runs of 8 pass on busy cores. With elections, as it first was, 12 of 12 fail. That is [an expected failure](bugs/store-flood-costs-an-election.md). |
+| `AbortedDrillTest` accepts a broken promise when descriptors are short | `amplification` must hold now; it was at most 1.07 in six such drills. `recovery` is [an open bug](bugs/load-few-descriptors-keep-goodput-down.md) with a script. The drill runs for 32 s, not 19, which was too short for a verdict on it in one run of three. The first form required a void run, which the generator no longer has. |
+| Raft's judge forgets some votes | Kept. Without that, 2 of 2,000 seeds with two lost disks (126 and 1956) fail with "two votes in one term". With it all pass, so no term has two leaders and no write is lost. The old rule was wrong there: the voter and its candidate have both lost the vote, and the candidate can no longer count it. With one lost disk nothing is forgotten. |
+| `RotationTest`'s woken spare | Restored, and stricter: the request with the retired key is sent while the spare is still frozen. Passed 3 runs of 3. It was not tried against a planted bug. |
+| `FetchTest`'s second read | Kept. Put back in `ModelTest`, where those reads are now, it passed 20 seeds on quiet cores and failed 3 of 36 on busy ones. Each time the state's files had changed between the two reads, and nothing promises that a new table is cached. `onceFetchedARequestNeedsNoFile` has the strict form where nothing is being written. |
+| The floor under a script's 100% | Restored in `drill_kit.py`. **Not run to its end:** one search of the three had not finished after 230 s on three cores. The drill's own 100% [has no floor](a-measure-that-repeats.md#100). |
 | Five tests accept no definite answer for a top-up whose shopper's group is down | They follow the changed promise: a 201 can be spent at once. |
 | The examples' check passed on nothing | Fixed. |
+| That check prints a worst second of over 1.2, and passes | Kept. The gRPC chain had 1.22 in one second of 200 calls, and 1.191 over the 1,000 calls to which [the promise](../docs/promises.md) widens a second. |
 | Two expected failures of `LightTrafficTest` would pass on nothing | They are ordinary tests now, and count what was served. |
 | Expired waiters on healthy paths; one good second; `recovery_999_s` without reads | [Fixed](bugs/checker-excuses-too-much.md), each with a planted error. |
 | Known issues and expected failures could differ | `harness/finds/run-all` matches scripts and tagged Java tests with them, one to one. |

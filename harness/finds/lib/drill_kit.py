@@ -53,8 +53,10 @@ def reported(command, words, topology, watch=None):
 
 
 def searched(mix):
-    """As a drill takes it: the median of three searches."""
-    return sorted(reported("capacity", ["--mix", mix], None)["offered_per_s"] for _ in range(3))[1]
+    """The median of three searches, as in a drill, but at least 0.6 of the most that was served."""
+    searches = [reported("capacity", ["--mix", mix], None) for _ in range(3)]
+    served = max(trial["goodput_per_s"] for search in searches for trial in search["trials"])
+    return max(sorted(search["offered_per_s"] for search in searches)[1], 0.6 * served)
 
 
 @functools.cache

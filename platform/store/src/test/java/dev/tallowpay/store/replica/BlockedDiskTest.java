@@ -28,9 +28,11 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +119,28 @@ class BlockedDiskTest {
                 .hasSize(1);
         assertThat(decision(leader.call(lookUpKey(MERCHANT, "refund" + (flood - 1)), AMPLE)))
                 .isEqualTo(Outcome.OPEN);
+    }
+
+    /** Expected to fail: see journal/bugs/store-flood-costs-an-election.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void onASlowCoreThatFloodStillCostsAnElection() {
+        // With no fit heir, the blocked disk alone moves nothing.
+        for (TestReplica follower : shard.others(leader)) {
+            follower.aroundState = (_, method, call) ->
+                    !disk.isDone() && (method.equals("maintain") || method.equals("hasRoom")) ? false : call.call();
+            eventually().until(() -> follower.status("disk_failing").equals(true));
+        }
+        leader.aroundState = (state, method, call) -> {
+            LockSupport.parkNanos(method.equals("prepare") ? 200_000 : 0);
+            return withBlockedDisk(state, method, call);
+        };
+        Object term = leader.status("term");
+        shard.allowElections();
+
+        send(Backlog.MAX_REQUESTS + 1, i -> refund("refund" + i, "old0"));
+
+        eventually().until(() -> !leader.status("term").equals(term));
     }
 
     @Test

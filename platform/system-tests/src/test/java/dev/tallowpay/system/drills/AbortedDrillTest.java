@@ -92,7 +92,7 @@ class AbortedDrillTest extends DrillFixture {
         Path scenario = Files.writeString(folder.resolve("crowd.yaml"), """
                 topology: tiny
                 warm_up: 6s
-                duration: 19s
+                duration: 32s
                 populations:
                   stock: {patience: 8s, foreign: {retry_after: [100ms, 100ms], reconnects: true}}
                 streams:
@@ -113,13 +113,13 @@ class AbortedDrillTest extends DrillFixture {
                 .start();
         String output = String.join("\n", drill.inputReader().readAllLines());
 
-        // The gateway has the same limit, so the drill may fail on its timing.
+        // The gateway has the same limit: see journal/bugs/load-few-descriptors-keep-goodput-down.md.
         assertThat(drill.waitFor()).as(output).isIn(0, 1);
         assertThat(output).contains("1 of 1 processes seen stopped", "1 of 1 processes killed");
         assertThat(report().path("void_causes")).isEmpty();
         assertThat(report().path("connections").asLong()).isGreaterThan(1_024);
         assertThat(report().at("/promises/durable_once").asText()).isEqualTo("held");
-        assertThat(report().at("/promises/amplification").asText()).isIn("held", "broken");
+        assertThat(report().at("/promises/amplification").asText()).isEqualTo("held");
         assertThat(report().at("/promises/recovery").asText()).isIn("held", "broken");
     }
 

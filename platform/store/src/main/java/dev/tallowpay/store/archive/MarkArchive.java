@@ -32,8 +32,12 @@ public final class MarkArchive {
         this.archive = archive;
     }
 
+    public Optional<ArchiveSettings> settings() {
+        return archive.settings();
+    }
+
     public boolean exists() {
-        return archive.settings().isPresent();
+        return settings().isPresent();
     }
 
     /** Whether it is beyond all that were added through this object. */

@@ -2,10 +2,12 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.store.archive.ArchiveSettings;
 import dev.tallowpay.store.archive.MarkArchive;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -16,12 +18,15 @@ import java.util.function.Consumer;
  */
 final class ArchivedMarks {
     private static final System.Logger LOG = System.getLogger(ArchivedMarks.class.getName());
-    private static final long SAVE_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long EVERY_NANOS = Duration.ofSeconds(5).toNanos();
     /** An archive that is down must not stop checkouts, if the control group is a witness. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** A share whose server is gone may never answer. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
+    /** A read that hangs keeps its thread, so each one beyond these lengthens the wait for the next. */
+    private static final int PROMPT_READS = 24;
 
     private static final ThreadFactory THREADS =
             Thread.ofPlatform().name("marks").daemon().factory();
@@ -30,8 +35,12 @@ final class ArchivedMarks {
     private final Loop loop;
     private final Executor replica;
 
-    private long saveAtNanos;
-    private boolean saving;
+    private long beganAtNanos;
+    /** The reads that began since one last ended. */
+    private int silentReads;
+
+    private Optional<ArchiveSettings> silentAt = Optional.empty();
+    private boolean adding;
     private long readInTerm;
     private boolean justRead;
     private boolean outOfReach;
@@ -41,11 +50,13 @@ final class ArchivedMarks {
         this.archive = archive;
         this.loop = loop;
         this.replica = replica;
-        saveAtNanos = loop.nanos();
+        beganAtNanos = loop.nanos() - EVERY_NANOS;
     }
 
+    /** A read may hang for good, although the next one would be answered. */
     boolean isDue() {
-        return !saving && loop.nanos() - saveAtNanos >= 0 && archive.exists();
+        int periods = archive.settings().equals(silentAt) ? Math.max(1, silentReads - PROMPT_READS) : 1;
+        return loop.nanos() - beganAtNanos >= periods * EVERY_NANOS && archive.exists();
     }
 
     /**
@@ -53,31 +64,41 @@ final class ArchivedMarks {
      * this only reads the archive, and tells {@code heard}.
      */
     void save(long term, LogPosition mark, Consumer<LogPosition> heard) {
+        if (adding) {
+            return;
+        }
         boolean news = archive.isNews(mark);
         boolean mustRead = readInTerm < term || (news && !justRead);
         justRead = false;
         if (mustRead) {
-            inBackground(() -> {
-                if (read(term, heard)) {
-                    replica.execute(() -> {
-                        justRead = true;
-                        saveAtNanos = loop.nanos();
-                    });
-                }
+            beginRead(term, heard, () -> {
+                justRead = true;
+                beganAtNanos = loop.nanos() - EVERY_NANOS;
             });
         } else if (news) {
-            inBackground(() -> add(mark));
+            adding = true;
+            inBackground(() -> {
+                add(mark);
+                replica.execute(() -> adding = false);
+            });
         }
     }
 
+    private void beginRead(long term, Consumer<LogPosition> heard, Runnable answered) {
+        Optional<ArchiveSettings> settings = archive.settings();
+        silentReads = settings.equals(silentAt) ? silentReads + 1 : 1;
+        silentAt = settings;
+        inBackground(() -> {
+            if (read(term, heard)) {
+                replica.execute(answered);
+            }
+            replica.execute(() -> silentReads = 0);
+        });
+    }
+
     private void inBackground(Runnable work) {
-        saving = true;
-        saveAtNanos = loop.nanos() + SAVE_EVERY_NANOS;
-        THREADS.newThread(() -> {
-                    work.run();
-                    replica.execute(() -> saving = false);
-                })
-                .start();
+        beganAtNanos = loop.nanos();
+        THREADS.newThread(work).start();
     }
 
     private void add(LogPosition mark) {
@@ -117,7 +138,7 @@ final class ArchivedMarks {
 
     /** Only when it {@link #isDue}. */
     void fetchAgain(long term, Consumer<LogPosition> heard) {
-        inBackground(() -> read(term, heard));
+        beginRead(term, heard, () -> {});
     }
 
     private boolean read(long term, Consumer<LogPosition> heard) {

@@ -157,6 +157,11 @@ public final class FileHistory implements History {
     }
 
     @Override
+    public boolean hasEntry(Party owner, long sequence, long digest) {
+        return answers.to(new Question.OfDigest(owner, sequence, digest));
+    }
+
+    @Override
     public void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot) {
         lastSeal = changesGiven + 1;
         change(SEAL_BYTES, () -> writer.seal(segment, baseMs, ownersOfSlot));

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.history;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Archived;
@@ -61,6 +62,9 @@ public interface History extends AutoCloseable {
 
     /** All of them must be in searchable segments. */
     List<Entry> entries(Party owner, long firstSequence, int count);
+
+    /** Whether the entry, which must be in a searchable segment, has this {@linkplain EventDigests digest}. */
+    boolean hasEntry(Party owner, long sequence, long digest);
 
     /**
      * Adds a segment. Their numbers must rise.

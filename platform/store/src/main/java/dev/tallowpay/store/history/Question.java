@@ -101,6 +101,28 @@ sealed interface Question<T> {
         }
     }
 
+    record OfDigest(Party owner, long sequence, long digest) implements Question<Boolean> {
+        @Override
+        public Fetch.Kind cost() {
+            return Fetch.Kind.RECORD;
+        }
+
+        @Override
+        public Boolean answer(Search search) throws IOException {
+            return search.hasEntry(sequence, digest);
+        }
+
+        @Override
+        public OwnerPart excerpt(OwnerPart part) {
+            return part.only(each -> each == sequence);
+        }
+
+        @Override
+        public int heapBytes(Boolean answer) {
+            return 0;
+        }
+    }
+
     /** Its answer stays serialized. A cache full of parsed entries would make every collection of garbage long. */
     record OfEntries(Party owner, long first, int count) implements Question<byte[]> {
         @Override

@@ -3,6 +3,7 @@ package dev.tallowpay.store.history;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Entry;
@@ -126,6 +127,28 @@ final class Search {
         return entries.finish();
     }
 
+    boolean hasEntry(long sequence, long digest) throws IOException {
+        return endsAnArchivedBlock(sequence, digest)
+                || OwnerHistory.parseFrom(entries(sequence, 1)).getEntriesList().stream()
+                        .anyMatch(entry -> EventDigests.of(entry) == digest);
+    }
+
+    /** A reader who has all of the archive's events is at such an entry. False proves nothing: older indexes lack these items. */
+    private boolean endsAnArchivedBlock(long sequence, long digest) throws IOException {
+        ItemCursor pages = contents.indexes().find(IndexKind.PAGES, slot, ownerHash, sequence);
+        if (!pages.next()
+                || pages.rank() != sequence
+                || isLocal(contents.indexes().place(slot, new Hit(pages)))) {
+            return false;
+        }
+        return blocks(IndexKind.CREDITS, IndexHashes.lastEntry(seed, ownerHash, sequence, digest)).stream()
+                .anyMatch(hit -> hit.block() == pages.block());
+    }
+
+    private boolean isLocal(BlockPlace place) {
+        return contents.segments().get(place.segment()).hasLocal();
+    }
+
     private List<Hit> blocksWithKey(ByteString serial) throws IOException {
         return blocks(IndexKind.KEYS, IndexHashes.key(seed, ownerHash, Span.of(serial.toByteArray())));
     }
@@ -146,7 +169,7 @@ final class Search {
 
     private OwnerPart read(Hit block) throws IOException {
         BlockPlace place = contents.indexes().place(slot, block);
-        if (contents.segments().get(place.segment()).hasLocal()) {
+        if (isLocal(place)) {
             return contents.read(reader, place).partOf(owner);
         }
         OwnerPart part = fromArchive.of(place);

@@ -30,10 +30,7 @@ record EventPages(Past past) {
             return false;
         }
         return query.getDigest() == EventDigests.NONE
-                || (sequence > 0
-                        && query.getDigest()
-                                == EventDigests.of(
-                                        past.entries(owner, sequence, 1).getFirst()));
+                || (sequence > 0 && past.hasEntry(owner, sequence, query.getDigest()));
     }
 
     /** @param entries how many the owner has. The cursor must be no higher */

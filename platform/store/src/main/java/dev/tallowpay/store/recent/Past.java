@@ -2,6 +2,7 @@ package dev.tallowpay.store.recent;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.CreditQuery;
@@ -113,6 +114,18 @@ public final class Past {
                         .anyMatch(entry -> entry.getKind() == Entry.Kind.TOP_UP
                                 && entry.getCounterparty().equals(credit.getPayer()))
                 || history.hasCredit(party, credit);
+    }
+
+    /** Whether the entry, which must exist, has this {@linkplain EventDigests digest}. */
+    public boolean hasEntry(Party party, long sequence, long digest) {
+        byte[] owner = StorageKeys.owner(party);
+        for (Segment segment : segmentsOf(owner)) {
+            Item item = segment.withSequence(owner, sequence);
+            if (item != null) {
+                return EventDigests.of(item.entry()) == digest;
+            }
+        }
+        return history.hasEntry(party, sequence, digest);
     }
 
     /** They must all exist. */

@@ -2,6 +2,7 @@ package dev.tallowpay.store.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
@@ -89,6 +90,11 @@ public final class MemoryHistory implements History {
     @Override
     public synchronized List<Entry> entries(Party owner, long firstSequence, int count) {
         return entriesOf(owner).subList((int) firstSequence - 1, (int) firstSequence - 1 + count);
+    }
+
+    @Override
+    public boolean hasEntry(Party owner, long sequence, long digest) {
+        return EventDigests.of(entries(owner, sequence, 1).getFirst()) == digest;
     }
 
     @Override

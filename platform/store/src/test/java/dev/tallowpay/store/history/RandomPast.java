@@ -3,6 +3,7 @@ package dev.tallowpay.store.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.CreditQuery;
@@ -81,6 +82,12 @@ final class RandomPast {
                     .toList();
             assertSame(history, asked -> asked.orders(owner, orders));
             assertSame(history, asked -> asked.key(owner, Names.text("never used")));
+            for (int sequence = Math.max(1, length - 8); sequence <= length; sequence++) {
+                long cursor = sequence;
+                for (Entry entry : List.of(all.get(sequence - 1), all.getFirst())) {
+                    assertSame(history, asked -> asked.hasEntry(owner, cursor, EventDigests.of(entry)));
+                }
+            }
             for (int i = 0; i < 5 && length > 0; i++) {
                 int first = random.nextInt(length);
                 int count = random.nextInt(Math.min(length - first, 300) + 1);

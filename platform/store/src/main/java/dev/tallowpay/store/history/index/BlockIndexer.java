@@ -2,7 +2,9 @@ package dev.tallowpay.store.history.index;
 
 import com.google.protobuf.WireFormat;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.segment.BlockFrame;
@@ -74,6 +76,7 @@ public final class BlockIndexer implements BlockVisitor {
     @Override
     public void block(BlockFrame frame) throws IOException {
         endOwner();
+        frame.forEachLastEntry(this::addLastEntry);
         items.add(placer.place(frame));
         block++;
     }
@@ -84,6 +87,12 @@ public final class BlockIndexer implements BlockVisitor {
 
     private void addCredit(Span payer, EntryNames entry) throws IOException {
         items.add(IndexKind.CREDITS, slot, IndexHashes.credit(seed, ownerHash, payer, entry.serial()), block, 0);
+    }
+
+    private void addLastEntry(Party party, Event last) {
+        long hash = IndexHashes.lastEntry(
+                seed, IndexHashes.owner(seed, party), last.getSequence(), EventDigests.of(last.getEntry()));
+        items.add(IndexKind.CREDITS, slot, hash, block, 0);
     }
 
     private void endOwner() {

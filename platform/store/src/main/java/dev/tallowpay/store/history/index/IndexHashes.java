@@ -5,9 +5,10 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Party;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** Callers choose the names, so each slot's hashes have a seed that they cannot know. Every hit is confirmed in its block. */
+/** Callers choose the names, so each slot's hashes have a seed that they cannot know. Every hit but that of a last entry is confirmed in its block. */
 public final class IndexHashes {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -32,6 +33,15 @@ public final class IndexHashes {
     /** The payer is a serialized {@code Party}: an order's shopper, or the other party to a top-up */
     public static long credit(long seed, long owner, Span payer, Span serial) {
         return absorb(seed, absorb(seed, owner, payer), serial) >>> (Long.SIZE - CREDIT_BITS);
+    }
+
+    /** It counts only for its own block, so a wrong entry has one chance in 2^40 for each item of that block. */
+    public static long lastEntry(long seed, long owner, long sequence, long digest) {
+        byte[] entry = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(sequence)
+                .putLong(digest)
+                .array();
+        return absorb(seed, owner, Span.of(entry)) >>> (Long.SIZE - CREDIT_BITS);
     }
 
     private static long absorb(long seed, long before, Span name) {

@@ -6,7 +6,10 @@ public enum IndexKind {
     PLACES(true),
     /** The hash of an owner and its key's serial, and a block. It also finds a shopper's order. */
     KEYS(false),
-    /** The hash of an owner and of an order or a top-up, and a block. */
+    /**
+     * The hash of an owner and of an order or a top-up, and a block. Also the hash of each owner's last entry in a block, which
+     * earlier releases keep and never ask for.
+     */
     CREDITS(false),
     /** The hash of an owner, the last of its sequences in a block, and that block. */
     PAGES(true);

@@ -3,12 +3,14 @@ package dev.tallowpay.store.history.segment;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Block;
+import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,28 @@ public record BlockFrame(byte[] bytes) {
             }
         }
         return OwnerPart.NONE;
+    }
+
+    /** Tells of each owner that has entries here. */
+    public void forEachLastEntry(BiConsumer<Party, Event> action) throws IOException {
+        long baseMs = 0;
+        for (WireFields block = body(); block.next(); ) {
+            if (block.number == Block.BASE_MS_FIELD_NUMBER) {
+                baseMs = block.varint;
+                continue;
+            }
+            OwnerPart part = new OwnerPart(block.inner(), baseMs);
+            WireFields first = block.inner();
+            long last = part.endSequence() - 1;
+            if (last >= part.firstSequence() && first.next()) {
+                action.accept(
+                        first.parse(Party.parser()),
+                        Event.newBuilder()
+                                .setSequence(last)
+                                .setEntry(part.entry(last))
+                                .build());
+            }
+        }
     }
 
     public void visit(BlockVisitor visitor) throws IOException {

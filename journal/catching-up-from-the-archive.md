@@ -34,7 +34,16 @@ The command then fails, and says how far the archive's history goes; `--give-up`
 
 A cold start [no longer forks](bugs/record-late-archive-lets-keys-pay-again.md). Machines that go back with their memory still can, until their next read of the archive: they see no start, so only a read of the archive before every answer would stop them.
 
-**Open:** that proof does not cover histories that touch different owners. Merging them was not built: the lost writes would have to be decided again, and merchants' event numbers, which callers have seen, would differ. Different payers do not make two histories disjoint: in the test both pay one merchant, so each has given its own payment the same event number, and a reader whose cursor is past it would miss the other.
+**Open:** that proof does not cover all histories. No merge was built or tried, and these are the cases, from the code:
+
+| The two histories | Can both be kept? |
+|---|---|
+| Spent one balance or unit, or settled one key, each in its own way | No |
+| Gave one owner different events, as in the test, where two shoppers pay one merchant | The payments could. The answers cannot: each history has shown its own payment as that merchant's event 2, and sequences have no gaps. A cursor with a digest would get 400, and one that is only a number would miss an event. |
+| Touched different owners on both sides of every payment | Perhaps. It is not shown to be impossible. |
+
+Deciding the lost writes again on top of the group's state is no safe way to it. A lost payment's credit may already have reached its merchant's group, and would be sent again under a new number, so the merchant would be paid twice.
+The two histories have also given the same numbers to different sends and reservations. A merge needs a command that posts one side of a payment with its first time, and so a new format.
 `ArchivedTailTest.expectedToFailHistoriesThatTouchDifferentShoppersAreMerged` shows it.
 
 ## Cost

@@ -17,8 +17,8 @@ Nothing new is stored. Groups give digests from format 5 on, since a gateway of 
 | A running digest of each owner's events | It would be exact, but changes every stored entry, and old history has none. |
 
 **What is left.** A cursor without a digest cannot be checked; its reader gets one with its next event. And the digest covers one event, not those before it. A credit that is delivered again after the loss is the same event.
-If it is the cursor's, and comes to its old sequence behind other events than before, the reader misses those. That follows from the design, and was not seen in a run.
+If it is the cursor's, and comes to its old sequence behind other events than before, the reader misses those. That [has been shown](core-credit-delivered-again-hides-loss.md), and is open.
 
-**Cost.** Each page reads the cursor's event too. So a poll from a cursor whose event is archived needs the archive or its cache, where it read only the account.
+**Cost.** Each page reads the cursor's event too. That [made polls need the archive](archive-outage-stops-old-cursors.md), which is mended.
 
 **Tests.** `PaidAgainTest.aCursorIsVoidIfItsEventWasLostThoughAnotherHasItsSequence`, `HistoryCursorTest` and [the script](../../harness/finds/core-lost-history-breaks-cursors/run).

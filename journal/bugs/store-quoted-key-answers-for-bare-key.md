@@ -15,6 +15,13 @@ Keys of 0.4.0 are no better. Take two histories, which both begin under 0.3.0 an
 Both releases store the key's bytes, the fingerprint and the decision, and note the key in its owner's filter. There is no time, term or release in any of it, and the quotes are gone before the store sees the key.
 Only the log tells the two apart, and it is cut, and is in no backup. After that the two states are the same, and any rule answers one of them wrongly. The rule that was chosen never pays twice.
 
+The test's own case is a close, and the same pair exists for it:
+
+1. Under 0.3.0, a caller whose key has a stray space closes it as `/v1/keys/order-1%20/close`, and hears `not_applied`. Its checkout is still on its way over HTTP/1.1, which strips the space. The bare key must not pay.
+2. A caller closes the key `"order-1 "`, in quotes. The bare key must be `open`.
+
+0.3.0 has closes, and reads their keys with the same `Keys.parse` (in `Operations`), so both store one closed key with the same bytes.
+
 Using the log while it lasts [was tried](store-rebuilt-replica-forgets-padded-keys.md), and made replicas differ. A payment under 0.4.0 is not affected, since it is in the journal of payments and not in the table.
 
 **What else could tell them apart,** and does not:

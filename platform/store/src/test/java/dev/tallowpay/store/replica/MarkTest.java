@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -138,6 +139,19 @@ class MarkTest {
             shard.archiveIn(archive, shard.others(shard.leader()).getFirst());
 
             assertThat(write(shard, "next")).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    /** A known issue: see journal/bugs/store-cold-start-needs-the-archive.md. */
+    @Tag("known-issue")
+    @Test
+    void expectedToFailAColdStartOnTheNewestDisksNeedsNoArchive() throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            awaitAMissingArchive(shard);
+
+            assertThat(shard.leader().call(increment("next"), AMPLE).join())
+                    .as("this known issue seems cured: expect the write to be applied")
+                    .isInstanceOf(Reply.Refused.class);
         }
     }
 

@@ -57,12 +57,13 @@ public record Replacement(Cluster cluster, boolean acceptLoss, Consumer<String> 
         lost.forEach(name -> describe(name, before));
     }
 
-    /** Empty if the cluster has it. */
+    /** Empty if the cluster has it. The view is saved before the topology, so it also shows what a killed command added. */
     private Optional<Host> newHost(String name) {
-        List<Host> hosts = cluster.topology().hosts();
-        if (hosts.stream().map(Host::name).anyMatch(name::equals)) {
+        if (cluster.view().getHostsList().stream()
+                .anyMatch(host -> host.getName().equals(name))) {
             return Optional.empty();
         }
+        List<Host> hosts = cluster.topology().hosts();
         Host added = cluster.folder().topologies().wanted().hosts().stream()
                 .filter(each -> each.name().equals(name))
                 .findAny()

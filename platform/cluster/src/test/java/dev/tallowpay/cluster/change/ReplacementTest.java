@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Founded;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.control.wire.ClusterState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,23 @@ class ReplacementTest {
 
         assertThat(new Replacement(cluster, false, _ -> {}).with(edit.hosts().get(1)))
                 .isEqualTo(edit);
+    }
+
+    @Test
+    void aHostThatWasAddedIsKnownEvenIfTheCommandDiedBeforeItWroteTheTopology(@TempDir Path dir) throws IOException {
+        Path first = Files.writeString(dir.resolve("t.yaml"), TOPOLOGY + ", b: 127.0.0.3, c: 127.0.0.4}}");
+        Cluster cluster = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(first.toString())));
+        ClusterState before = cluster.view();
+        cluster.learn(before.toBuilder()
+                .setVersion(before.getVersion() + 1)
+                .addHosts(before.getHosts(0).toBuilder().setName("d").setAddress("127.0.0.5"))
+                .build());
+        Files.delete(cluster.dir().resolve("topology.yaml"));
+
+        assertThatThrownBy(() -> new Replacement(Cluster.open(cluster.dir()), false, _ -> {})
+                        .run(List.of("store-2"), Optional.of("d")))
+                .as("the refusal that comes after the host's check")
+                .hasMessageContaining("this changes a running cluster");
     }
 
     @Test

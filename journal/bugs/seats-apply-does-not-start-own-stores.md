@@ -13,3 +13,5 @@ has run one of those seats, on a machine that has their address. A fresh copy th
 
 **Cost.** None. Considered and dropped: starting the nodes before the vote. They would have had the old settings, so replicas that had run out of heap would
 die again before `apply` could give them more. A refused `apply` would also have started nodes.
+
+**Since [the control group](../control-group.md),** `apply` leaves alone what `stop` has ended. The script had used `stop` to stand for a restart of the machine, and failed for that reason. It now kills the processes.

@@ -8,3 +8,5 @@
 Adopting unknown nodes from /proc was the other way, but every reader of pid files would have had to look, and a process that has not reached `java` yet would be missed.
 
 **Test.** `SetupTest.aProcessThatCouldNotBeRecordedNeverBecomesANode`. **Cost.** One more `exec` for each launch.
+
+**Since [the control group](../control-group.md),** the agent launches the nodes that `apply` adds, so the script kills only `up`.

@@ -61,6 +61,21 @@ class ManagedAsyncTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aMethodStaysOnItsErrandWhenItAnswersAnEarlierRequest(Container container, @TempDir Path folder)
+            throws Exception {
+        Container.Running site = container.start(folder, (classes, context) -> install(context));
+        AutoCloseable server = site.server();
+        try (server) {
+            var poll = http.sendAsync(request(site, "/guarded/poll"), HttpResponse.BodyHandlers.ofString());
+            shop.parked.get();
+
+            assertThat(get(site, "/guarded/tell").body()).isEqualTo("true");
+            assertThat(poll.get().body()).isEqualTo("news");
+        }
+    }
+
     private void install(ServletContext context) {
         var guard = context.addFilter("guard", new GuardFilter(Position.EDGE.observeOnly()));
         guard.setAsyncSupported(true);
@@ -75,13 +90,18 @@ class ManagedAsyncTest {
     }
 
     private HttpResponse<String> get(Container.Running site, String path) throws Exception {
+        return http.send(request(site, path), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static HttpRequest request(Container.Running site, String path) {
         var request = HttpRequest.newBuilder(URI.create("http://" + Container.HOST + ":" + site.port() + path));
-        return http.send(request.header("Deadline-Ms", "30000").build(), HttpResponse.BodyHandlers.ofString());
+        return request.header("Deadline-Ms", "30000").build();
     }
 
     @jakarta.ws.rs.Path("/")
     public static final class Shop {
         final CompletableFuture<Boolean> deadlineAfterAnswer = new CompletableFuture<>();
+        final CompletableFuture<AsyncResponse> parked = new CompletableFuture<>();
 
         @GET
         @ManagedAsync
@@ -111,6 +131,21 @@ class ManagedAsyncTest {
         @jakarta.ws.rs.Path("callback")
         public void callback(@Suspended AsyncResponse response) {
             requireNonNull(Errand.current()).run(() -> response.resume("called back"));
+        }
+
+        @GET
+        @ManagedAsync
+        @jakarta.ws.rs.Path("poll")
+        public void poll(@Suspended AsyncResponse response) {
+            parked.complete(response);
+        }
+
+        @GET
+        @ManagedAsync
+        @jakarta.ws.rs.Path("tell")
+        public String tell() {
+            parked.join().resume("news");
+            return deadline();
         }
 
         private static boolean hasDeadline() {

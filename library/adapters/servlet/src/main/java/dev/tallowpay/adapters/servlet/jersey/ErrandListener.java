@@ -35,7 +35,12 @@ final class ErrandListener implements ApplicationEventListener {
                     }
                 }
                 // What a method does after it has answered outlives the request.
-                case FINISHED, RESOURCE_METHOD_FINISHED -> release();
+                case FINISHED -> release();
+                case RESOURCE_METHOD_FINISHED -> {
+                    release();
+                    // The thread may be on another errand by the time that it answers this request.
+                    carried = null;
+                }
                 default -> {}
             }
         }

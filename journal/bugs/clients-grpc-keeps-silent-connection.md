@@ -13,4 +13,4 @@ An application's own time must stand, and no builder has a getter, so the guard 
 
 **Test.** `KeepAliveTest`, and [the script](../../harness/finds/clients-grpc-keeps-silent-connection/run). Both failed before. A call that a stock server left quiet for 16 minutes was still answered.
 
-**Cost.** A cut of over 20 s now ends the calls and streams that might have outlasted it. Without epoll, or behind a proxy that still acknowledges, only the ping finds the silence; that was not run.
+**Cost.** A long cut now ends the calls and streams that might have outlasted it: one of 17 s did, since TCP next tried after the 20 s, and one of 12 s did not. So did a pause of the server for 30 s under large messages, which filled its receive window. Without epoll, or behind a proxy that still acknowledges, only the ping finds the silence; that was not run.

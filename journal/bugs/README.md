@@ -79,6 +79,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [No test showed that a watermark outlasts a power cut](store-watermark-outlasts-power-cut.md)
 - [A move makes no progress among frequent elections](move-never-ends-among-elections.md)
 - [A store's memory rose by 0.5 MiB a minute](store-memory-rises-in-a-soak.md)
+- [After a cold start, checkouts need the archive](store-cold-start-needs-the-archive.md)
+- [A flood of calls costs the leader an election](store-flood-costs-an-election.md)
+- [A read of the archive that hung kept a group closed](store-hung-read-keeps-group-closed.md)
 
 ## Histories under faults, and money
 
@@ -150,6 +153,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Nothing bounded the parcels that a ledger held](ledger-parcels-have-no-bound.md)
 - [Old data denied a paid order, and a good cursor](old-data-denies-orders-and-cursors.md)
 - [A shopper's order stayed `held` for good](shopper-stays-held-after-accept-loss.md)
+- [A credit that arrives again hides a loss from a cursor](core-credit-delivered-again-hides-loss.md)
+- [Buyers who keep resending leave a crowd undecided](shop-replays-keep-a-crowd-undecided.md)
+- [One stalled call made a buyer wait four times as long](shop-stalled-call-stretches-the-wait.md)
 
 ## Backup and restore
 
@@ -188,10 +194,16 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A second history began while the archive was out of reach](record-late-archive-lets-keys-pay-again.md)
 - [An election in the control group counted as a cold start](store-control-election-makes-group-await-archive.md)
 - [One host without the archive stopped its group after a cold start](store-leader-without-archive-stops-group.md)
-- [Open: followers segment never sent again](ops-followers-segment-never-sent-again.md)
-- [Open: removed group never archives its log](ops-removed-group-never-archives-its-log.md)
+- [A lost segment that only a follower had was not sent again](ops-followers-segment-never-sent-again.md)
+- [A group that was removed while the archive was down never shipped its log](ops-removed-group-never-archives-its-log.md)
 - [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
 - [An outage of the archive stops readers with old cursors](archive-outage-stops-old-cursors.md)
+- [A new place for an S3 archive ended a group's leader](archive-move-ends-leader.md)
+- [Open: a leader ships on behind a damaged object of its archived log](ops-damaged-log-object-goes-unnoticed.md)
+- [Open: `up` applies a whole edit early if the archive has moved](ops-moved-archive-hides-lost-history.md)
+- [Open: a restored cluster has no continuous backup before `accept-loss`](ops-no-backup-before-accept-loss.md)
+- [`restore` took a link to the archive for another archive](ops-restore-refuses-linked-archive.md)
+- [A second restore before `accept-loss` found no cut, or passed over a cluster](ops-second-restore-before-accept-loss.md)
 
 ## Shape, folders and keys
 
@@ -328,8 +340,10 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Nothing paged without gateways, and a group of five lost votes unreported](ops-alerts-miss-gateways-and-fifth-voter.md)
 - [`recover` brought a retired link key back](ops-recover-revives-link-key.md)
 - [`replace --host` left a cluster with two store hosts](replace-adds-second-store-host.md)
-- [Open: refused replace changes control group](ops-refused-replace-changes-control-group.md)
-- [Open: `replace --host` changes more of the topology than its host](ops-replace-host-changes-more-than-its-host.md)
+- [A refused `replace` had already changed the cluster](ops-refused-replace-changes-control-group.md)
+- [`replace --host` changed more of the topology than its host](ops-replace-host-changes-more-than-its-host.md)
+- [`recover` could not be repeated once it had handed out its charter](ops-recover-cannot-be-repeated.md)
+- [A killed `replace --host` could not be repeated](replace-host-forgets-its-host-when-killed.md)
 
 ## The gateway and admission
 
@@ -444,6 +458,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Cart edits ignore the hot merchant](load-T9-carts-ignore-hot-merchant.md)
 - [A woken gateway closes new connections, however long their callers can wait](load-woken-gateway-drops-new-connections.md)
 - [Callers of a gateway that was silent for good stayed down](load-silent-gateway-holds-devices.md)
+- [A cut that began in a gap between requests went unseen](load-cut-in-a-gap-starts-late.md)
+- [With few descriptors, goodput stays down after a freeze](load-few-descriptors-keep-goodput-down.md)
 
 ## The client, the library and balancers
 
@@ -547,7 +563,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A refusal became a 500 when Spring forwarded to Jersey](api-spring-forward-to-jersey-gives-500.md)
 - [Closing an invalid write stayed `UNKNOWN` if another request had its key](clients-close-of-invalid-write-stays-unknown.md)
 - [A renewal put a half-written chain in force](clients-cut-certificate-chain-is-served.md)
-- [An Ed25519 certificate fails under TLS 1.2](clients-ed25519-fails-tls-1-2.md)
+- [An Ed25519 certificate failed under TLS 1.2](clients-ed25519-fails-tls-1-2.md)
 - [Behind a forward proxy, the client stayed with a dead gateway](clients-forward-proxy-keeps-dead-gateway.md)
 - [With Jersey 3.1, a refusal became a 500](clients-jersey-3-refusal-becomes-500.md)
 - [A renewal dropped a certificate that began on another's last line](clients-joined-certificates-are-dropped.md)
@@ -555,6 +571,12 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [With TLS, nginx turned a short freeze into a storm of handshakes](clients-nginx-tls-handshake-storm.md)
 - [With TLS, nginx gave up on frozen gateways](clients-nginx-tls-loses-frozen-checkouts.md)
 - [A guard that only observes refused malformed headers](clients-observing-guard-refuses-malformed.md)
+- [A browser's only `fetch` was answered `refused`, and paid](clients-browser-resend-refused-but-paid.md)
+- [A guarded gRPC channel stayed on a silent connection](clients-grpc-keeps-silent-connection.md)
+- [Streaming gRPC methods pass the bound after a freeze](clients-grpc-streams-pass-the-bound.md)
+- [Jersey's `@ManagedAsync` methods had no deadline, and their refusals were 500s](clients-jersey-managed-async-has-no-errand.md)
+- [A `@ManagedAsync` method lost its errand when it answered an earlier request](clients-jersey-method-loses-errand-on-resume.md)
+- [On Jetty, a refusal under Jersey spoiled the connection's next request](clients-jersey-second-answer-spoils-next-request.md)
 
 ## The harness and the tests
 

@@ -11,6 +11,9 @@ public interface ConcurrencyLimit {
      */
     void sample(long now, int weight, long latencyNanos, long queuedNanos);
 
+    /** The work that counts against this limit, told before the sample of each answer. */
+    default void inFlight(int weight) {}
+
     /** A call ended without an answer, on a path that is not known to be stalled. */
     default void unanswered(long now, int weight, long latencyNanos) {}
 

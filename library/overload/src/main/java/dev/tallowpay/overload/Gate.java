@@ -160,8 +160,10 @@ public final class Gate {
             if (group != null) {
                 group.observeLatency(now - permit.startedAt);
             }
+            fairShare.heavyLimit.inFlight(inFlight);
             fairShare.heavyLimit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
             if (!permit.heavy) {
+                limit.inFlight(fairShare.lightInFlight());
                 limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
             }
         } else if (!alive && !inStall) {

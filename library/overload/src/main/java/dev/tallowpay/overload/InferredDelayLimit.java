@@ -74,6 +74,11 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     }
 
     @Override
+    public void inFlight(int weight) {
+        limit.inFlight(weight);
+    }
+
+    @Override
     public void reached() {
         limit.reached();
         windowsUnreached = 0;

@@ -19,6 +19,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     private static final double HICCUP_NANOS = 210e6;
     private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
     private static final int WINDOW_SAMPLES = 4;
+    private static final int UNTOLD = -1;
 
     /** Windows in a row over the target that make a standing queue. */
     private static final int STANDING = 3;
@@ -54,6 +55,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     private double latencySum;
     private double queuedSum;
     private int refused;
+    private int leastInFlight = UNTOLD;
 
     public QueueDelayLimit(Duration target, Clock clock) {
         this(target, clock, null);
@@ -75,6 +77,11 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     @Override
     public double current() {
         return Math.min(limit, coldLimit);
+    }
+
+    @Override
+    public void inFlight(int weight) {
+        leastInFlight = leastInFlight == UNTOLD ? weight : Math.min(leastInFlight, weight);
     }
 
     @Override
@@ -136,7 +143,11 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         calmWindows = reached ? 0 : Math.min(CALM, calmWindows + 1);
         // Near the target, go half of the way: every caller of the bottleneck is growing too.
         double growth = queued < targetNanos / 4 ? 2 : Math.sqrt((service + targetNanos) / latency);
-        double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + targetNanos + HICCUP_NANOS));
+        // What the answers do not account for hangs, as on one frozen server of several, and may double. If it filled
+        // the
+        // limit, no answer would come to raise that.
+        double hanging = Math.max(0, leastInFlight - throughputPerNano * latency);
+        double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + targetNanos + HICCUP_NANOS) + 2 * hanging);
         // The added 1 favours small limits, so callers that share a bottleneck drift towards equal parts of it.
         limit = reached ? limit * growth + 1 : Math.min(limit * growth, Math.max(ceiling, limit * 0.9));
     }
@@ -148,5 +159,6 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         latencySum = 0;
         queuedSum = 0;
         refused = 0;
+        leastInFlight = UNTOLD;
     }
 }

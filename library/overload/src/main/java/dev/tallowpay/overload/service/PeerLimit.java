@@ -63,6 +63,11 @@ final class PeerLimit implements ConcurrencyLimit {
     }
 
     @Override
+    public void inFlight(int weight) {
+        inUse.inFlight(weight);
+    }
+
+    @Override
     public void reached() {
         inUse.reached();
     }

@@ -63,8 +63,8 @@ final class PlantedBugTest {
                     new Mutant(
                             "a group goes before it has delivered its credits",
                             "leader/GroupSteps",
-                            "if (hasClosed(id, id))",
-                            "if (true)"),
+                            "hasClosed(id, id) && ",
+                            ""),
                     new ApplyTest()::aGroupStaysWhileItMayHaveCreditsForOthers),
             new Planted(
                     new Mutant(

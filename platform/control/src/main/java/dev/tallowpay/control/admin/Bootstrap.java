@@ -97,13 +97,7 @@ public final class Bootstrap {
                                     .getState()))
                     .toList();
             if (!stragglers.isEmpty()) {
-                // Those who know of later decisions may still be making them.
-                return states.stream()
-                        .filter(view -> Views.succeeds(known, view)
-                                && view.getVersion() > known.getPredecessor().getVersion())
-                        .max(Comparator.comparingLong(ClusterState::getVersion))
-                        .map(ahead -> requireNoLeader(ahead).thenCompose(_ -> install(stragglers, known)))
-                        .orElseGet(() -> install(stragglers, known));
+                return requireNoneGoesOn(states, known).thenCompose(_ -> install(stragglers, known));
             }
             refuseIf(
                     states.stream().anyMatch(view -> Views.hasGoneOnWithout(view, known)),
@@ -131,6 +125,18 @@ public final class Bootstrap {
         return Stream.concat(
                         agents(hosts).stream(), view.getNodesList().stream().map(new Cluster(view)::endpoint))
                 .toList();
+    }
+
+    /** Those who know of later decisions than the recovery did may still be making them. */
+    private CompletableFuture<?> requireNoneGoesOn(List<ClusterState> states, ClusterState recovered) {
+        Map<Long, ClusterState> ahead = states.stream()
+                .filter(view -> Views.succeeds(recovered, view) && Views.isAheadOfRecovery(view, recovered))
+                .collect(Collectors.toMap(
+                        view -> view.getIdentity().getIncarnation(),
+                        view -> view,
+                        (one, other) -> Views.isNewer(other, one) ? other : one));
+        return CompletableFuture.allOf(
+                ahead.values().stream().map(this::requireNoLeader).toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<?> requireNoLeader(ClusterState known) {

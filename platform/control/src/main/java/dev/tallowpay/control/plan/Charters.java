@@ -101,15 +101,19 @@ public final class Charters {
             Set<String> survivors,
             Function<ClusterState, Spec> withoutIssuers,
             RandomGenerator random) {
+        Predecessor.Builder predecessor = Predecessor.newBuilder()
+                .setIdentity(newest.getIdentity())
+                .setVersion(newest.getVersion())
+                .setPlacementSha256(Views.placementSha256(newest));
+        if (!newest.getFounded() && newest.hasPredecessor()) {
+            predecessor.setEarlier(newest.getPredecessor());
+        }
         Draft draft = new Draft(newest);
         draft.edit()
                 .setFounded(false)
                 .setVersion(newest.getVersion() + LEAP)
                 .setNextId(newest.getNextId() + LEAP)
-                .setPredecessor(Predecessor.newBuilder()
-                        .setIdentity(newest.getIdentity())
-                        .setVersion(newest.getVersion())
-                        .setPlacementSha256(Views.placementSha256(newest)))
+                .setPredecessor(predecessor)
                 .setIdentity(newest.getIdentity().toBuilder().setIncarnation(random.nextLong() | 1));
         int key = Math.max(
                         Keys.newest(newest.getTokenKeys()),

@@ -8,6 +8,7 @@ import dev.tallowpay.control.wire.Predecessor;
 import dev.tallowpay.control.wire.Tier;
 import dev.tallowpay.files.Sha256;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,13 +32,20 @@ public final class Views {
      * and of removed issuers. Whoever knows more of those must never pass for a part of the new cluster.
      */
     public static boolean succeeds(ClusterState later, ClusterState earlier) {
-        Predecessor predecessor = later.getPredecessor();
-        return isRecoveredFrom(later, earlier)
-                && (earlier.getVersion() <= predecessor.getVersion()
+        return recordOf(earlier, later)
+                .filter(predecessor -> earlier.getVersion() <= predecessor.getVersion()
                         || (earlier.getVersion() < later.getVersion()
                                 && earlier.getSpec().getIssuerRemovals()
                                         <= later.getSpec().getIssuerRemovals()
-                                && placementSha256(earlier).equals(predecessor.getPlacementSha256())));
+                                && placementSha256(earlier).equals(predecessor.getPlacementSha256())))
+                .isPresent();
+    }
+
+    /** Whether the view is later than the one of its cluster that a recovery began from. */
+    public static boolean isAheadOfRecovery(ClusterState view, ClusterState recovered) {
+        return recordOf(view, recovered)
+                .filter(predecessor -> view.getVersion() > predecessor.getVersion())
+                .isPresent();
     }
 
     /** Whether the view is of a recovery that the other has missed, or of a later one still. */
@@ -62,7 +70,14 @@ public final class Views {
 
     /** From any version of the other's cluster. */
     public static boolean isRecoveredFrom(ClusterState view, ClusterState other) {
-        return view.hasPredecessor() && sameCluster(view.getPredecessor().getIdentity(), other.getIdentity());
+        return recordOf(other, view).isPresent();
+    }
+
+    /** What the later says of the earlier's cluster, if it was recovered from that. */
+    private static Optional<Predecessor> recordOf(ClusterState earlier, ClusterState later) {
+        return Stream.iterate(later.getPredecessor(), Predecessor::hasIdentity, Predecessor::getEarlier)
+                .filter(predecessor -> sameCluster(predecessor.getIdentity(), earlier.getIdentity()))
+                .findFirst();
     }
 
     public static String placementSha256(ClusterState view) {

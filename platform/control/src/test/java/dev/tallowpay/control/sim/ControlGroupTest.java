@@ -300,6 +300,27 @@ final class ControlGroupTest {
     }
 
     @Test
+    void nodesAndLateHostsFollowARecoveryThatReplacesAnotherOnesCharter() {
+        Sim sim = Sim.of(17, Topologies.spec("a b c", 1, 3));
+        sim.machines.forEach(Machine::crash);
+        ClusterState first =
+                Charters.recover(sim.machine("a").view(), Set.of("b"), ClusterState::getSpec, sim.world.random);
+        sim.machine("a").volume.cache("host").install(first);
+        sim.machine("a").boot();
+
+        Identity second = sim.finish(sim.recover("a")).getIdentity();
+        sim.await("the new identity", () -> sim.judge.latest().getIdentity().equals(second));
+        sim.await("host a's replica", () -> sim.program(sim.node("store-0")).isPresent());
+
+        for (String late : List.of("b", "c")) {
+            returnWithKeyOf(sim, late, "a");
+            sim.finish(sim.recover(late));
+        }
+        sim.settle();
+        assertThat(sim.machines).allMatch(host -> host.view().getIdentity().equals(second));
+    }
+
+    @Test
     void aHostThatReturnsWithALaterViewJoinsTheRecoveredCluster() {
         Sim sim = recoveredWithout(Topologies.spec("a b c", 1, 3).setSettings("later"));
 

@@ -87,7 +87,14 @@ public final class StoreRole implements Role {
         return Optional.ofNullable(replica).map(running -> (lastWrite, asFarAsReadable, scratch, checkpoint) -> {
             try (var archive = new SegmentArchive(folder, group::archive, new PrometheusRegistry())) {
                 running.checkpoint(StateFiles.live(scratch));
-                return new ArchivedTail(archive.store(), folder.seat(), founding, lastWrite, voters, asFarAsReadable)
+                return new ArchivedTail(
+                                archive.store(),
+                                folder.seat(),
+                                founding,
+                                lastWrite,
+                                voters,
+                                group.view(),
+                                asFarAsReadable)
                         .compare(scratch, checkpoint);
             }
         });

@@ -66,6 +66,11 @@ final class GroupCatchUp {
             giveUpRival(rival.get());
             return false;
         }
+        Optional<Instant> unfit = end(Kind.OUTGROWN);
+        if (unfit.isPresent() && !begun) {
+            giveUpUnfit(unfit.get());
+            return false;
+        }
         if (!begun && end(Kind.BEHIND).isEmpty()) {
             report.accept("The archive has no write that store group %s lacks.".formatted(group)
                     + end(Kind.WHOLE)
@@ -115,6 +120,19 @@ final class GroupCatchUp {
                     "the archive has lost history of store group %s up to %s, but the group has since taken other writes, and only one of the two can go on. To keep the archive's, restore to a time before that. To keep the group's, add --give-up"
                             .formatted(group, end));
         }
+        reportGivenUp(end);
+    }
+
+    private void giveUpUnfit(Instant end) throws IOException {
+        if (!giveUp) {
+            throw new IOException(
+                    "the archive has lost history of store group %1$s up to %2$s, but by then a store group had been added or removed, or a token key retired, and this cluster does not know of that. If its control group is down, start it. Otherwise, to keep that history, run 'down', and 'restore' the archive with --to %2$s. To go on without it, add --give-up"
+                            .formatted(group, end));
+        }
+        reportGivenUp(end);
+    }
+
+    private void reportGivenUp(Instant end) {
         report.accept(
                 "Giving up the lost history of store group %s, which the archive has up to %s.".formatted(group, end));
     }

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.backup;
 
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.control.state.Cluster;
+import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.raft.Openings;
@@ -41,6 +43,7 @@ public final class ArchivedTail {
     private final int foundingGroups;
     private final EntryId lastWrite;
     private final List<Integer> voters;
+    private final ClusterState view;
     private final boolean asFarAsReadable;
 
     /** By its source, the last send that the replica has taken. */
@@ -52,6 +55,7 @@ public final class ArchivedTail {
     /**
      * @param lastWrite that the replica has applied
      * @param voters the group's replicas now
+     * @param view the replica's now
      * @param asFarAsReadable a damaged or missing chunk counts as the log's end
      */
     public ArchivedTail(
@@ -60,11 +64,13 @@ public final class ArchivedTail {
             int foundingGroups,
             EntryId lastWrite,
             List<Integer> voters,
+            ClusterState view,
             boolean asFarAsReadable) {
         objects = new GroupObjects(store, seat.cluster(), seat.shard());
         this.foundingGroups = foundingGroups;
         this.lastWrite = lastWrite;
         this.voters = voters;
+        this.view = view;
         this.asFarAsReadable = asFarAsReadable;
     }
 
@@ -174,12 +180,30 @@ public final class ArchivedTail {
             }
             RocksStateMachine end = replay.state();
             Kind kind = kindBeside(end);
+            if (kind == Kind.BEHIND && hasOutgrownView(log, timeline, end)) {
+                kind = Kind.OUTGROWN;
+            }
             if (kind == Kind.BEHIND) {
                 LineageFile.nameVoters(
                         checkpoint, new Position(replay.checkpoint(checkpoint), end.appliedTerm()), voters);
             }
             return new TailFinding(kind, end.timeMs(), damage);
         }
+    }
+
+    /** These only ever grow, so a view that has less has gone back. Its version would not tell, for that soon grows again. */
+    private boolean hasOutgrownView(ArchivedLog log, Timeline timeline, RocksStateMachine end) throws IOException {
+        if (end.tokenFloor() > view.getTokenKeys().getCurrent()) {
+            return true;
+        }
+        for (ChunkName chunk : timeline.chunks().reversed()) {
+            if (chunk.firstIndex() <= end.appliedIndex() && !chunk.view().equals(ChunkName.NO_VIEW)) {
+                ClusterState archived = log.viewOf(chunk);
+                return archived.getNextGroup() > view.getNextGroup()
+                        || !new Cluster(view).formerGroups().containsAll(new Cluster(archived).formerGroups());
+            }
+        }
+        return false;
     }
 
     private Kind kindBeside(RocksStateMachine end) {

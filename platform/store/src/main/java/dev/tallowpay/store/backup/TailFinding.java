@@ -16,7 +16,9 @@ public record TailFinding(Kind kind, long endMs, String damage) {
         /** The archive has all of its writes, and goes further. */
         BEHIND,
         /** It has taken writes or credits in place of what the archive has. */
-        FORKED
+        FORKED,
+        /** It is behind, and so is the control group: the archive's state would not fit the cluster's groups or keys. */
+        OUTGROWN
     }
 
     public static final TailFinding NOTHING = new TailFinding(Kind.WHOLE, 0, "");

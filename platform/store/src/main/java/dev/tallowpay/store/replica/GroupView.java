@@ -59,7 +59,7 @@ public final class GroupView {
     }
 
     /** Any thread may ask. */
-    ClusterState view() {
+    public ClusterState view() {
         return view;
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.store.backup.TailFinding.Kind;
 import dev.tallowpay.store.folder.Seat;
@@ -15,10 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A group that has shipped its log, and a copy of it from before its last payment. */
 class ArchivedTailTest {
@@ -104,6 +109,28 @@ class ArchivedTailTest {
         assertThat(finding.damage()).contains(last);
     }
 
+    /** The copy's own view has founded three groups, of which two serve, and signs with token key 1. */
+    @ParameterizedTest
+    @CsvSource({"3, 2, 1, BEHIND", "2, 2, 0, BEHIND", "4, 2, 1, OUTGROWN", "3, 1, 1, OUTGROWN", "3, 2, 2, OUTGROWN"})
+    void aCopyWhoseViewLacksAChangeOfGroupsOrKeysIsNotTakenToTheLogsEnd(int founded, int serving, int floor, Kind kind)
+            throws Exception {
+        old.view = view(3, 2);
+        lost.view = view(founded, serving);
+        lost.raiseTokenFloor(floor);
+        ship(lost);
+
+        assertThat(compare(old, false).kind()).isEqualTo(kind);
+    }
+
+    private static Optional<ClusterState> view(int founded, int serving) {
+        ClusterState.Builder view = ClusterState.newBuilder().setNextGroup(founded);
+        view.getTokenKeysBuilder().setCurrent(1);
+        for (int group = 0; group < serving; group++) {
+            view.addGroupsBuilder().setId(group).setStage(Group.Stage.SERVING);
+        }
+        return Optional.of(view.build());
+    }
+
     /** A known issue: see journal/catching-up-from-the-archive.md. */
     @Tag("known-issue")
     @Test
@@ -134,7 +161,8 @@ class ArchivedTailTest {
     private TailFinding compare(LoggedGroup replica, boolean asFarAsReadable) throws IOException {
         Path scratch = dir.resolve("scratch" + serial++);
         replica.checkpoint(StateFiles.live(scratch));
-        return new ArchivedTail(archive, new Seat(1, 0, 0), 2, lastWrite, List.of(0, 1, 2), asFarAsReadable)
+        return new ArchivedTail(
+                        archive, new Seat(1, 0, 0), 2, lastWrite, List.of(0, 1, 2), replica.view(), asFarAsReadable)
                 .compare(scratch, StateFiles.live(Files.createDirectories(dir.resolve("next"))));
     }
 }

@@ -78,6 +78,10 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
         append(Batch.newBuilder().setNonce(++term).build());
     }
 
+    void raiseTokenFloor(int version) throws IOException {
+        append(Batch.newBuilder().setTokenFloor(version).build());
+    }
+
     void awaitHistory() throws IOException {
         state.history().orElseThrow().awaitChanges();
     }

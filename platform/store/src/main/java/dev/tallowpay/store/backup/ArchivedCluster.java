@@ -258,7 +258,7 @@ public final class ArchivedCluster {
                             reach.base(),
                             log(group).chunksTo(reach),
                             reach.timeMs(),
-                            meeting.view().getFoundingGroups(),
+                            meeting.view(),
                             witness));
         }
         return new ArchivedCut(Instant.ofEpochMilli(meeting.timeMs()), meeting.view(), groups, earlier, needsRemoved);

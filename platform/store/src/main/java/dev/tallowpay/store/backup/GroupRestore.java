@@ -1,10 +1,12 @@
 package dev.tallowpay.store.backup;
 
+import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.api.v4.Request;
@@ -35,6 +37,7 @@ public final class GroupRestore {
     private final List<ChunkName> chunks;
     private final long cutMs;
     private final int foundingGroups;
+    private final int everFounded;
     private final OptionalInt witness;
 
     /** @param witness a group that is restored to a later time, if there is one. This one then starts with lost history */
@@ -43,7 +46,7 @@ public final class GroupRestore {
             BaseName base,
             List<ChunkName> chunks,
             long cutMs,
-            int foundingGroups,
+            ClusterState view,
             OptionalInt witness) {
         this.log = log;
         this.witness = witness;
@@ -51,7 +54,8 @@ public final class GroupRestore {
         this.base = base;
         this.chunks = chunks;
         this.cutMs = cutMs;
-        this.foundingGroups = foundingGroups;
+        foundingGroups = view.getFoundingGroups();
+        everFounded = Math.max(foundingGroups, view.getNextGroup());
     }
 
     /**
@@ -67,6 +71,7 @@ public final class GroupRestore {
             if (!replay.until(chunks, batch -> Entries.timeAfter(0, batch) > cutMs)) {
                 throw new DamagedArchiveException("the log of store group " + objects.group() + " ends before the cut");
             }
+            requireKnownHolders(replay.state().parts().holdings.placement());
             witness.ifPresent(other -> tellOfLoss(replay.state(), other));
             index = replay.checkpoint(checkpoint);
         } catch (StorageException e) {
@@ -82,6 +87,15 @@ public final class GroupRestore {
         }
         Folders.delete(root);
         return index;
+    }
+
+    /** The cut's groups are those of the control group's view, which may itself have gone back. */
+    private void requireKnownHolders(Placement placement) throws IOException {
+        if (placement.shards() > everFounded) {
+            throw new IOException(
+                    "this cut lacks store group %s, which has slots: the control group had gone back to before that group was added. Give --to a time before it went back"
+                            .formatted(placement.shards() - 1));
+        }
     }
 
     /** The other group may have used a reservation that this one lacks, and no comparison of their credits would show that. */

@@ -9,7 +9,11 @@ import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Identity;
 import dev.tallowpay.files.Sha256;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Move;
+import dev.tallowpay.store.api.v4.ShipmentReceipt;
 import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.StateFiles;
@@ -28,6 +32,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -374,6 +379,26 @@ class ShippingTest {
         nowMs += HOUR;
         ship(0);
         assertThat(restore(nowMs)).as("a removed group holds up no cut").isEqualTo(nowMs - 1);
+    }
+
+    @Test
+    void aCutWhoseViewsLackAGroupThatHasSlotsIsAnError() throws Exception {
+        shipAll();
+        long before = nowMs - 1;
+        nowMs += 2_000;
+        Slots moved = Slots.of(IntStream.of(0));
+        groups.getFirst()
+                .ask(Build.step(
+                        Move.newBuilder().setTarget(2).setSlots(moved.toBytes()).build()));
+        groups.getFirst()
+                .ask(Build.step(ShipmentReceipt.newBuilder()
+                        .setTarget(2)
+                        .setPlacement(new Placement(2).with(moved, 2).toBytes())
+                        .build()));
+        shipAll();
+
+        assertThatThrownBy(() -> restore(nowMs)).hasMessageContaining("this cut lacks store group 2");
+        assertThat(restore(before)).isEqualTo(before);
     }
 
     @Test

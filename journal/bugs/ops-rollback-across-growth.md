@@ -6,9 +6,11 @@
 
 **Cause.** The group [caught up from the archive](../catching-up-from-the-archive.md), and the control group stayed as the copy had it. So slots belonged to a group that the cluster did not know, and group 0 shipped its log with that old view.
 
-**Fix.** A replica compares its view with the archived one at the log's end: the number of groups founded, and those removed. If its own has less, or the archived state refuses its current token key, `accept-loss` changes nothing, and names the `restore` that keeps the history. `--give-up` goes on from the copy.
+**Fix.** A replica compares its view with the archived one at the log's end: the number of groups founded, and those removed. If its own has less, or the archived state refuses its current token key, `accept-loss` changes nothing, and points to `restore`, which keeps the history. `--give-up` goes on from the copy.
 
 Versions were not compared, since a control group that has gone back soon has higher ones again.
+
+**What failed.** The message first gave the end of the group's log as `--to`. After a removal that group ends before the others, and the script's `--shrink` lost 20 of 30 payments by that advice.
 
 **Cost.** Such a cluster needs a restore, and with it new tokens. An earlier release's `accept-loss` cannot read the replica's new answer, and fails.
 

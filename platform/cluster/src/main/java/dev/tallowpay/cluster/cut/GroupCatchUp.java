@@ -126,7 +126,7 @@ final class GroupCatchUp {
     private void giveUpUnfit(Instant end) throws IOException {
         if (!giveUp) {
             throw new IOException(
-                    "the archive has lost history of store group %1$s up to %2$s, but by then a store group had been added or removed, or a token key retired, and this cluster does not know of that. If its control group is down, start it. Otherwise, to keep that history, run 'down', and 'restore' the archive with --to %2$s. To go on without it, add --give-up"
+                    "the archive has lost history of store group %s up to %s, but by then a store group had been added or removed, or a token key retired, and this cluster does not know of that. If its control group is down, start it. Otherwise, to keep that history, run 'down', and 'restore' the archive. To go on without it, add --give-up"
                             .formatted(group, end));
         }
         reportGivenUp(end);

@@ -1,4 +1,4 @@
-# A dead gateway kept the ceiling on for 73 s
+# A dead gateway keeps the ceiling on for 73 s
 
 **Found by** a model-run outside test of the clients.
 
@@ -6,17 +6,17 @@
 
 **Cause.** An unheard gateway counts as a silence at every tick until it is forgotten, after a minute. The 13 s began only then. And the ceiling did not end early, since a long poll that is cut off or held is never made up for.
 
-**Fix.** A marked first attempt that went to a lost gateway can come only when that gateway does. So `Population` lifts the marked callers' ceiling 13 s after the last sign other than mere absence (`Fleet.unsettled`): a gateway that goes, returns, stops or has no callers, or a fall of the traffic. The count of missing requests and the usual rate are kept, so the next such sign brings back the same ceiling. A graceful stop for good had the same fault, and is mended too.
+**Tried, and undone.** Commit 402dcd0a lifted the marked callers' ceiling 13 s after the last sign of trouble other than a gateway's mere absence. In the same run the ceiling was then off at 14 s, and feeds fell at most 20 s behind.
+In simulation, 38 cases of a wake, a restart or a later cut had the same worst second as before. They showed [another bug](cut-beside-lost-gateway-passes-bound.md).
 
-In the same run the ceiling was off at 14 s, and the queue empty at 26 s. Feeds fell at most 20 s behind. In simulation, 38 cases of a wake, a restart or a later cut had the same worst second as before, within 0.02x. They showed [another bug](cut-beside-lost-gateway-passes-bound.md).
+It rested on a wrong guess: that what was sent to a lost gateway can come only with that gateway. A model-run check moved its callers to the other gateways after 15 to 59 s, with their last 10 s of requests, as a slow balancer may.
+In simulation the worst second behind the gateways was then 4.3x, against at most 1.16x without the change. That is worse than the delay.
 
 **Not built.** Forgetting the gateway after 13 s would also forget the usual rate, and what is missing when it returns.
 
-**Cost.** A proxy that holds marked requests for a lost gateway for over 13 s, and then hands them to the others with a fresh deadline, meets no ceiling. `ops/nginx.conf` passes on the time spent. In the run, 28 of 10,000 idle polls ended with 429, and none had before; about 600 got no answer in both.
-
 **Still open.**
 
-- Callers without `Attempt` can keep their ceiling for 90 s. Their retries may come to any gateway, whenever they give up on the lost one, so lifting it would risk the bound.
-- Behind nginx, with 200 idle polls, the ledger was frozen for 4 s, and a gateway was killed meanwhile and restarted. Half a minute later, events were 15 s late before this fix and 21 s with it, in one run each. With pages of 7, feeds had fallen over a minute behind. The cause is not known, and no test shows it.
+- The ceiling lasts up to 73 s for callers with `Attempt`, and 90 s for others.
+- Behind nginx, with 200 idle polls, the ledger was frozen for 4 s, and a gateway was killed meanwhile and restarted. Half a minute later, events were 15 s late without that commit and 21 s with it, in one run each. With pages of 7, feeds had fallen over a minute behind. The cause is not known, and no test shows it.
 
-**Tests.** `LostGatewayTest.growthPassesFourteenSecondsLater` failed before the fix. The tests of a restart and of a later cut fail if the ceiling is not brought back. `growthWithoutMarksIsStillHeldAMinuteLater` is expected to fail.
+**Tests.** `LostGatewayTest.growthIsStillHeldAMinuteLater` is expected to fail. `theBoundHoldsWhenItsCallersMoveLate` failed with the commit that was undone.

@@ -49,7 +49,6 @@ final class Fleet {
     private long ticks;
     private long tickedAt;
     private long wokeAt;
-    private int inTouch;
     private boolean heardAll;
     private boolean oneLeaves;
     private long arrivalAt;
@@ -58,7 +57,6 @@ final class Fleet {
     private State state = State.SERVING;
     private boolean silent;
     private boolean struck;
-    private boolean unsettled;
     private boolean resting;
     private boolean byChoice;
     private Report own;
@@ -128,18 +126,9 @@ final class Fleet {
      * traffic to see a short gap, a fall of the sum still shows it. One that lasts concerns only those who fell with it.
      */
     boolean silent(Population callers) {
-        return silent || fallen(callers);
-    }
-
-    /** Whether the last tick showed more of a silence or a stop than that a server is still away: one that goes or returns does. */
-    boolean unsettled(Population callers) {
-        return unsettled || fallen(callers);
-    }
-
-    private boolean fallen(Population callers) {
         boolean justFell = ofAll.deep() && tickedAt - ofAll.beganAt() < MissingRequests.EXCUSED_NANOS;
         boolean fallen = callers.cutOff(tickedAt) ? ofAll.deep() : (justFell || ofTheRest.deep()) && !dip.proven();
-        return fallen && !byChoice;
+        return silent || (fallen && !byChoice);
     }
 
     /** Whether callers have stopped or slowed who can still be reached, and no server is silent. */
@@ -253,7 +242,6 @@ final class Fleet {
         silent = state == State.SILENT;
         resting = state == State.RESTING;
         boolean leaving = state == State.LEAVING;
-        unsettled = deserted();
         int heard = 0;
         peers.values().removeIf(peer -> now - peer.at > LONGEST_SILENCE_NANOS);
         for (Heard peer : peers.values()) {
@@ -266,11 +254,8 @@ final class Fleet {
                 others.add(peer.report);
                 silent |= peer.report.state == State.SILENT;
                 resting |= peer.report.state == State.RESTING;
-                unsettled |= peer.report.state == State.SILENT || peer.report.state == State.LEAVING;
             }
         }
-        unsettled |= struck || heard != inTouch;
-        inTouch = heard;
         byChoice = resting || pausesByChoice();
         judge(ofAll, all, closed);
         judge(ofTheRest, all.stream().filter(each -> !each.cutOff(now)).toList(), closed);

@@ -45,7 +45,6 @@ final class Population {
     final Slots deferrals;
 
     final MissingRequests missing;
-    private final boolean marked;
     private final Fleet fleet;
     private final Baseline baseline = new Baseline();
     private double demand;
@@ -54,7 +53,6 @@ final class Population {
     private boolean capped;
     private boolean keysCopied;
     private long uncappedAt;
-    private long unsettledAt;
     private long unrecognisedUntil;
     private long returningUntil;
     private long suspectUntil;
@@ -62,13 +60,11 @@ final class Population {
 
     Population(int index, boolean marked, Fleet fleet, long now) {
         this.index = index;
-        this.marked = marked;
         this.fleet = fleet;
         this.missing = marked
                 ? new MissingRequests(COPIES_NANOS, 1, now)
                 : new MissingRequests(PATIENCE_NANOS, UNMARKED_COPIES, now);
         this.uncappedAt = now;
-        this.unsettledAt = now;
         this.unrecognisedUntil = now;
         this.returningUntil = now;
         this.suspectUntil = now;
@@ -129,7 +125,6 @@ final class Population {
         double requests = steady() * part() * gapNanos / 1e9;
         if (steady() >= LEAST_RATE && requests >= Fleet.LEAST_MISSING / 2) {
             missing.atLeast(requests, gapNanos, now);
-            unsettledAt = now;
             capped = true;
         }
     }
@@ -200,16 +195,13 @@ final class Population {
             baseline.forget();
             missing.clear(now);
         }
-        unsettledAt = fleet.unsettled(this) ? now : unsettledAt;
-        // What marked callers sent to a server that stays away can come only with it. The usual rate is kept for then.
-        boolean stranded = marked && missing.expected(now) && now - unsettledAt > COPIES_NANOS;
         boolean wanted = steady() >= LEAST_RATE
-                ? (missing.expected(now) && !stranded) || now - unrecognisedUntil < 0
+                ? missing.expected(now) || now - unrecognisedUntil < 0
                 : besideMuchTraffic && now - suspectUntil < 0;
         capped = (baseline() > 0 || besideMuchTraffic)
                 && (wanted || fleet.others().get(index, Stat.CEILING) > 0);
         uncappedAt = capped ? uncappedAt : now;
-        baseline.tick(seconds, first + late, repeats, counts.get(index, Stat.REFUSED), capped || stranded);
+        baseline.tick(seconds, first + late, repeats, counts.get(index, Stat.REFUSED), capped);
 
         double ownFirst = own.get(index, Stat.FIRST);
         // The ceiling is divided by demand, so that must follow a balancer before the line for it overflows.

@@ -32,21 +32,13 @@ class LostGatewayTest {
         bench.pricing = backend;
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void growthPassesFourteenSecondsLater(boolean gracefully) {
-        bench.at(LOST_S * SECOND, gracefully ? () -> bench.stop(0) : () -> bench.pause(0));
-        loseSomeAndGrow(MARKED, LOST_S + 14);
-
-        assertThat(held.perSecond(LOST_S + 14, 100)).isZero();
-    }
-
     /** Expected to fail: see journal/bugs/clients-dead-gateway-keeps-ceiling.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
-    @Test
-    void growthWithoutMarksIsStillHeldAMinuteLater() {
+    @ParameterizedTest
+    @ValueSource(ints = {UNMARKED, MARKED})
+    void growthIsStillHeldAMinuteLater(int number) {
         bench.at(LOST_S * SECOND, () -> bench.pause(0));
-        loseSomeAndGrow(UNMARKED, LOST_S + 60);
+        loseSomeAndGrow(number, LOST_S + 60);
 
         assertThat(held.perSecond(LOST_S + 60, 100))
                 .as("this known issue seems cured: expect 0")
@@ -84,6 +76,25 @@ class LostGatewayTest {
 
         assertThat(backend.sent.worstOver(organic, PER_SECOND)).isLessThanOrEqualTo(1.2);
         assertThat(backend.sent.perSecond(backS + 2, backS + 10)).isGreaterThan(0.95 * PER_SECOND);
+    }
+
+    /** A balancer keeps its callers for it, and then hands their last 10 s of requests to the others within a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, 45})
+    void theBoundHoldsWhenItsCallersMoveLate(int keptS) {
+        int movedS = LOST_S + keptS;
+        bench.at(LOST_S * SECOND, () -> bench.pause(0));
+        traffic(PER_SECOND, 0, movedS + 15, at -> {
+            organic.count(at);
+            if (at < LOST_S * SECOND || at >= movedS * SECOND || random.nextInt(3) > 0) {
+                send(reachable(), MARKED);
+            } else if (at >= (movedS - 10) * SECOND) {
+                bench.at(movedS * SECOND + random.nextLong(SECOND), () -> send(reachable(), MARKED));
+            }
+        });
+        bench.runUntil((movedS + 15) * SECOND);
+
+        assertThat(backend.sent.worstOver(organic, PER_SECOND)).isLessThanOrEqualTo(1.2);
     }
 
     @ParameterizedTest

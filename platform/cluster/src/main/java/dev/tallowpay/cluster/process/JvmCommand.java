@@ -72,6 +72,9 @@ public final class JvmCommand {
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
     private static final int ROOMY_HEAP_MIB = 512;
 
+    /** The format fixes the size of the segments that a replica holds, so they cannot follow a smaller heap. */
+    private static final int LEAST_STORE_HEAP_MIB = 96;
+
     /** glibc would keep all that a store's largest merge has freed. See journal/bugs/store-resident-memory-creeps.md. */
     private static final String TRIM = "-XX:TrimNativeHeapInterval=5000";
 
@@ -266,8 +269,9 @@ public final class JvmCommand {
         words.add(java());
         words.addAll(common);
         words.addAll(aotFlags(slot.tier()));
-        words.add("-Xmx" + plan.heapMib() + "m");
-        words.addAll(collectorFlags(slot.tier(), plan.heapMib()));
+        int heapMib = slot.tier() == Tier.STORE ? Math.max(plan.heapMib(), LEAST_STORE_HEAP_MIB) : plan.heapMib();
+        words.add("-Xmx" + heapMib + "m");
+        words.addAll(collectorFlags(slot.tier(), heapMib));
         if (plan.heapMib() >= ROOMY_HEAP_MIB) {
             words.addAll(ROOMY);
         }

@@ -25,7 +25,21 @@ class JvmCommandTest {
                 .containsExactly("-XX:+UseG1GC");
     }
 
-    /** harness/finds/store-resident-memory-creeps shows what that is worth, in minutes. */
+    @Test
+    void aStoresHeapHasRoomForItsSegments(@TempDir Path dir) throws IOException {
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"),
+                "{gateway: 1, pricing: 1, ledger: {nodes: 1, heap_mib: 40}, store: {nodes: 3, heap_mib: 40}}");
+        Cluster cluster = Cluster.init(dir.resolve("d"), Topology.load(topology.toString()));
+        JvmCommand command = new JvmCommand(cluster);
+
+        assertThat(command.of(cluster.slot("store-0"), Launch.PRODUCTION).command())
+                .contains("-Xmx96m", "-Xms96m");
+        assertThat(command.of(cluster.slot("ledger-0"), Launch.PRODUCTION).command())
+                .contains("-Xmx40m");
+    }
+
+    /** journal/bugs/store-resident-memory-creeps.md shows what that is worth. */
     @Test
     void aStoreGivesFreedMemoryBack(@TempDir Path dir) {
         Cluster cluster = Cluster.init(dir, Topology.load("tiny"));

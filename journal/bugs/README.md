@@ -82,6 +82,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [After a cold start, checkouts need the archive](store-cold-start-needs-the-archive.md)
 - [A flood of calls costs the leader an election](store-flood-costs-an-election.md)
 - [A read of the archive that hung kept a group closed](store-hung-read-keeps-group-closed.md)
+- [A store with a small heap ran out of memory](store-small-heap-runs-out.md)
 
 ## Histories under faults, and money
 
@@ -204,6 +205,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Open: a restored cluster has no continuous backup before `accept-loss`](ops-no-backup-before-accept-loss.md)
 - [`restore` took a link to the archive for another archive](ops-restore-refuses-linked-archive.md)
 - [A second restore before `accept-loss` found no cut, or passed over a cluster](ops-second-restore-before-accept-loss.md)
+- [`accept-loss` after a rollback across a growth stranded half the accounts](ops-rollback-across-growth.md)
 
 ## Shape, folders and keys
 
@@ -344,6 +346,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [`replace --host` changed more of the topology than its host](ops-replace-host-changes-more-than-its-host.md)
 - [`recover` could not be repeated once it had handed out its charter](ops-recover-cannot-be-repeated.md)
 - [A killed `replace --host` could not be repeated](replace-host-forgets-its-host-when-killed.md)
+- [Open: a control group that has gone back across a growth does not notice](ops-control-disk-back-across-growth.md)
+- [Open: an election during an outage of the archive leaves no cut before it](ops-election-in-outage-leaves-no-cuts.md)
 
 ## The gateway and admission
 
@@ -424,6 +428,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A further member made a provider's key unusable, and a revocation did not](sign-in-further-members-drop-key.md)
 - [Batches under the ceiling passed for a stall](load-batches-refused-under-ceiling.md)
 - [A cut went unnoticed on a server's light connection](load-shared-connection-starts-late.md)
+- [A delay of the callers' link beside a lost gateway passes the bound](cut-beside-lost-gateway-passes-bound.md)
 
 ## Under load
 
@@ -460,6 +465,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Callers of a gateway that was silent for good stayed down](load-silent-gateway-holds-devices.md)
 - [A cut that began in a gap between requests went unseen](load-cut-in-a-gap-starts-late.md)
 - [With few descriptors, goodput stays down after a freeze](load-few-descriptors-keep-goodput-down.md)
+- [After every node has crashed, the ledger gets 1.21x](load-crash-of-all-passes-the-bound.md)
 
 ## The client, the library and balancers
 
@@ -577,6 +583,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Jersey's `@ManagedAsync` methods had no deadline, and their refusals were 500s](clients-jersey-managed-async-has-no-errand.md)
 - [A `@ManagedAsync` method lost its errand when it answered an earlier request](clients-jersey-method-loses-errand-on-resume.md)
 - [On Jetty, a refusal under Jersey spoiled the connection's next request](clients-jersey-second-answer-spoils-next-request.md)
+- [A dead gateway keeps the ceiling on for 73 s](clients-dead-gateway-keeps-ceiling.md)
+- [With one of three servers frozen, a guarded edge refused every call](clients-grpc-one-frozen-server-stops-all.md)
 
 ## The harness and the tests
 

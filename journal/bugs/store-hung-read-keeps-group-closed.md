@@ -13,4 +13,6 @@ A limit on the reads that hang was rejected: it is the same bug, later.
 
 **Cost.** About 210 threads on a replica after a day of silence. If the old reads never end, the archive's return is noticed within 5 s after a silence of two minutes, about 3 minutes after an hour, and 16 after a day.
 
+The count of threads has no fixed bound, and any read that ends sets the wait back to 5 s. A write of a mark that hangs for good still holds back that replica's later marks, as it did before. Both follow from the code, and were not run.
+
 **Tests.** `ArchivedMarksTest`, and [the script](../../harness/finds/store-hung-read-keeps-group-closed/run).

@@ -10,7 +10,7 @@
 In simulation, 38 cases of a wake, a restart or a later cut had the same worst second as before. They showed [another bug](cut-beside-lost-gateway-passes-bound.md).
 
 It rested on a wrong guess: that what was sent to a lost gateway can come only with that gateway. A model-run check moved its callers to the other gateways after 15 to 59 s, with their last 10 s of requests, as a slow balancer may.
-In simulation the worst second behind the gateways was then 4.3x, against at most 1.16x without the change. That is worse than the delay.
+In simulation the worst second behind the gateways was then 4.3x, against at most 1.16x without the change. On real gateways it was 2.03x against 1.02x, in one run each. That is worse than the delay.
 
 **Not built.** Forgetting the gateway after 13 s would also forget the usual rate, and what is missing when it returns.
 

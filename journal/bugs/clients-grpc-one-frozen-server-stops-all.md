@@ -29,3 +29,18 @@ About 3,900 is a door that is closed for one deadline. At some starting times th
 
 Two cures were considered and not built, since each changes what a real overload or stall does. A cut could spare the hanging calls, but a growing queue looks just like them. A handler that ends at its deadline could cease to be a sign of life, but an overload in which calls expire would then pass for a stall.
 `FrozenServerTest` has both cases, as expected failures.
+
+## A model-run check of the fix
+
+On real processes, one run each, a drill with a frozen ledger and a frozen group reached 1.169x against the parent's 1.167x, and recovered as fast. Behind the servlet and HTTP adapters, with a third of the calls hanging, errors fell from 223 to none.
+
+In simulation, with five seeds each, stalls and overloads without hanging calls were handled as before. With them there are further costs:
+
+| Case | Parent | Fix |
+|---|--:|--:|
+| Calls held at 4,000 a second with deadlines of 10 s, if 90% hang | 9,300 | 36,100 |
+| The same, if 99% hang | 3,300 | 38,700 |
+| The queue in a sixfold surge beside a frozen server | 100 to 130 ms | 870 ms |
+| Calls admitted into a stall beside long polls | 1x | 2 to 3x |
+
+So only the rate and the deadline bound the calls that hang. The fix was kept, since the outage that it ends needs no overload.

@@ -143,9 +143,8 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         calmWindows = reached ? 0 : Math.min(CALM, calmWindows + 1);
         // Near the target, go half of the way: every caller of the bottleneck is growing too.
         double growth = queued < targetNanos / 4 ? 2 : Math.sqrt((service + targetNanos) / latency);
-        // What the answers do not account for hangs, as on one frozen server of several, and may double. If it filled
-        // the
-        // limit, no answer would come to raise that.
+        // What the answers do not account for hangs, as on one frozen server of several, and may double.
+        // If it filled the limit, no answer would come to raise that.
         double hanging = Math.max(0, leastInFlight - throughputPerNano * latency);
         double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + targetNanos + HICCUP_NANOS) + 2 * hanging);
         // The added 1 favours small limits, so callers that share a bottleneck drift towards equal parts of it.

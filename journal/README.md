@@ -187,3 +187,4 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The outside audit of 0.4.0](audit-0.4.0.md): each promise, every run, and the tests that changed.
 - [The cost of the groundwork](cost-of-the-groundwork.md): digests, cold reads and general quorums, against 5835c905.
 - [What became of the bugs that were reported of 0.5.0](bug-status.md)
+- [The checks after the last fix](last-checks.md): the audit, a record under faults, upgrades, timed drills, and each promise's state.

@@ -1,12 +1,12 @@
 # What became of the bugs that were reported of 0.5.0
 
-These are the reports that came with the control group and format 4. [The bugs' index](bugs/README.md) has later finds, and [the known issues](../docs/known-issues.md) the tests of those that are open.
+These are the reports that came with the control group and format 4. [The bugs' index](bugs/README.md) has later finds, [another page](bugs/scripts-run-again.md) a run of every fixed bug's script, and [the known issues](../docs/known-issues.md) the tests of those that are open.
 
 ## Lost data and wrong answers
 
 | Report | State |
 |---|---|
-| `accept-loss` opens slots empty though the archive has them | Fixed, [for slots](slots-from-the-archive.md) and [for the log](catching-up-from-the-archive.md). A second history [is prevented at a cold start](bugs/record-late-archive-lets-keys-pay-again.md). Merging two is open. |
+| `accept-loss` opens slots empty though the archive has them | Fixed, [for slots](slots-from-the-archive.md) and [for the log](catching-up-from-the-archive.md). A second history [is prevented at a cold start](bugs/record-late-archive-lets-keys-pay-again.md). Merging two is open, and not shown to be impossible where their owners differ. |
 | A rollback of the whole cluster goes unnoticed | Fixed for all that the archive has. Without a witness [it cannot be](bugs/archive-mark-lags-its-log.md). |
 | Copies from before the first start begin empty | [Impossible](bugs/record-K4-early-copies-on-new-machines.md) without an archive |
 | An old key with spaces answers for the bare key | [Impossible](bugs/store-quoted-key-answers-for-bare-key.md) to tell apart |
@@ -44,7 +44,7 @@ These are the reports that came with the control group and format 4. [The bugs' 
 | A surge after a dip is held back | [Fixed for direct HTTP/2 callers](roll-call.md) and after an import. For others, three fixes [were undone](bugs/balancer-answers-roll-call.md). |
 | Callers who rest and then hurry | [One cause fixed](bugs/rests-add-to-an-earlier-pause.md) |
 | Requests in a line are refused late | Open, with [some causes mended](bugs/ceiling-line-refuses-late.md). [A bound for closes](bugs/closes-in-line-refused-late.md) was undone. |
-| Recovery after all nodes crash | [Held in three runs of three](bugs/cost-of-the-fixes.md#crashes-at-the-peak-on-aff9efc8) at 80,000 a second on 32 cores. Open on a full machine. |
+| Recovery after all nodes crash | [Held in three runs of three](last-checks.md#timed-drills) at 80,000 a second on 32 cores, but one [passed the bound](bugs/load-crash-of-all-passes-the-bound.md). Open on a full machine. |
 | `flash-sale` | [Open](bugs/flash-sale-sells-out.md) |
 | Late closes; 1.204x on 1,000 nodes; late starts | Open, not tried |
 
@@ -107,6 +107,9 @@ A model-run review listed these. Rows above are not repeated. "Not tried" means 
 | `replace` onto a full disk | [Fixed](bugs/stuck-copies-stop-repair.md) |
 | Slow DNS; long round trips; a blocked timer | Fixed: [DNS](bugs/clients-silent-dns-outlasts-deadline.md), [links](bugs/clients-slow-link-fails-calls.md), [the timer](bugs/clients-blocked-timer-lifts-deadline.md) |
 | Over 256 idle connections at an admin port | [Fixed](bugs/admin-idle-connections-block-probes.md) |
+| A silent connection under `GrpcGuard.channel` | [Fixed](bugs/clients-grpc-keeps-silent-connection.md) |
+| gRPC streams under faults | [Open](bugs/clients-grpc-streams-pass-the-bound.md) |
+| A browser's own resend | [Fixed](bugs/clients-browser-resend-refused-but-paid.md) for 429, 503 and 504, and open for other 4xx |
 | Floods of bad tokens | [Open](bugs/sign-in-flood-crowds-out-new-tokens.md) |
 | Bursts of top-ups end `unknown`; an empty cache of tokens slows recovery; settlement calls pass 1.2x; closes after a kill of all nodes; a browser and the SKUs `.` and `..`; three `--retire` with one backup folder | **Not tried** |
 | Kills while a shard is founded; digests after keys expire; a ledger that is cut off from an operator's leader; a link rotation under faults; a slow backup during a move; messages that blame the wrong party; a host name with an underscore; a key set behind a private trust store | **Not tried** |
@@ -127,7 +130,7 @@ Model-run outside tests made these, each with a script. "Holds" is one run of th
 | clients-nginx-idle-connections-to-dead-machine | [Fixed](bugs/nginx-keeps-feeding-a-frozen-gateway.md). Holds. |
 | clients-servlet-async-changes-answers | [Fixed](bugs/clients-servlet-async-changes-answers.md). Holds. |
 | clients-silent-dns-outlasts-deadline | [Fixed](bugs/clients-silent-dns-outlasts-deadline.md). Holds. |
-| clients-slow-token-outlasts-patience | [Open](bugs/clients-slow-token-outlasts-patience.md); two fixes were undone |
+| clients-slow-token-outlasts-patience | [Open](bugs/clients-slow-token-outlasts-patience.md); three fixes were undone |
 | core-backup-leaves-top-ups-unknown | Showed in 1 of 10 commands, as `overloaded`, at a load average of about 150. It was 17 of 20, as `stalled`. |
 | core-full-follower-uses-up-peers-files | [Fixed](bugs/core-full-follower-uses-up-peers-files.md). The script did not set up. |
 | core-rebuild-stays-with-slow-source | [Fixed](bugs/core-rebuild-stays-with-slow-source.md). Holds. |

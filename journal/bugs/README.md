@@ -348,6 +348,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A killed `replace --host` could not be repeated](replace-host-forgets-its-host-when-killed.md)
 - [Open: a control group that has gone back across a growth does not notice](ops-control-disk-back-across-growth.md)
 - [Open: an election during an outage of the archive leaves no cut before it](ops-election-in-outage-leaves-no-cuts.md)
+- [Open: a growth hangs after an earlier one was given up](ops-growth-hangs-after-giving-one-up.md)
 
 ## The gateway and admission
 
@@ -466,6 +467,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A cut that began in a gap between requests went unseen](load-cut-in-a-gap-starts-late.md)
 - [With few descriptors, goodput stays down after a freeze](load-few-descriptors-keep-goodput-down.md)
 - [After every node has crashed, the ledger gets 1.21x](load-crash-of-all-passes-the-bound.md)
+- [After all gateways have crashed, moderate traffic passes the bound at the gateways](load-crash-of-gateways-passes-the-bound.md)
 
 ## The client, the library and balancers
 
@@ -610,3 +612,4 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A test counted files while a merge ran](tests-count-files-during-a-merge.md)
 - [A test gave a new HTTP client 200 ms to dial](tests-gave-a-dial-200-ms.md)
 - [The load generator's mock gateway took only 100 streams](tests-mock-gateway-takes-few-streams.md)
+- [The scripts of fixed bugs, run again](scripts-run-again.md)

@@ -2,7 +2,7 @@
 
 **Found by** a model-run outside test of the core.
 
-**How it showed.** The bucket was slow or silent, and `apply` named another endpoint. The leader's process ended with "Connection pool shut down" on its thread `marks`. The tester also saw one replica end so during a drain.
+**How it showed.** The bucket was slow or silent, and `apply` named another endpoint. The leader's process ended with "Connection pool shut down" on its thread `marks`. That test also saw one replica end so during a drain.
 
 **Cause.** A replica closes its S3 client while other threads use it, and the client then throws `IllegalStateException` or `RejectedExecutionException`. `S3Store` turned only the library's own exceptions into `IOException`, which is all that the thread `marks` expects.
 

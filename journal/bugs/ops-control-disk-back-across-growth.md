@@ -2,7 +2,7 @@
 
 **Found by** a model-run outside test of the operator's tools.
 
-**How it shows.** On one host, each replica has a volume of its own. The cluster's folder goes back to a copy from before a growth. `up` waits, `status` shows nothing, and the owners in the added group get no answer. The tester's `apply` of the larger topology brought that group back with its data.
+**How it shows.** On one host, each replica has a volume of its own. The cluster's folder goes back to a copy from before a growth. `up` waits, `status` shows nothing, and the owners in the added group get no answer. An `apply` of the larger topology brought that group back with its data.
 
 **Cause.** A control member that is alone believes its old disk. It learns the slot table from the store, although that names a group which it lacks.
 

@@ -16,7 +16,7 @@
     <dependency>
       <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-overload-grpc</artifactId>
-      <version>0.5.0</version>
+      <version>0.5.1</version>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

@@ -30,7 +30,7 @@ public final class KnownCommands {
     public static final int CURSOR_FORMAT = 5;
 
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
-    public static final int NEWEST_FORMAT = 5;
+    public static final int NEWEST_FORMAT = 6;
 
     /** Each line has a message or enum, and its numbers. A released format never changes. */
     static final String FORMAT_4 = """
@@ -99,8 +99,10 @@ public final class KnownCommands {
             RestoreHold 1 2 3
             """;
 
-    public static final KnownCommands OF_THIS_BUILD =
-            new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4, STOCK_FORMAT, FORMAT_5));
+    private static final String FORMAT_6 = """
+            """;
+
+    public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6));
 
     private static final int MOST_NUMBERS = 64;
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.format.UnknownFormatException;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
@@ -35,9 +36,11 @@ class EntriesTest {
 
     @Test
     void nothingOfAnEntryIsAppliedIfItsLeaderKnewMore() {
-        assertThatThrownBy(() -> apply(6, TestShard.increment("other").toByteString()))
+        assertThatThrownBy(() -> apply(
+                        KnownCommands.NEWEST_FORMAT + 1,
+                        TestShard.increment("other").toByteString()))
                 .isInstanceOf(UnknownFormatException.class)
-                .hasMessageContaining("entry 1 of the log is in format 6");
+                .hasMessageContaining("entry 1 of the log is in format " + (KnownCommands.NEWEST_FORMAT + 1));
         assertThatThrownBy(() -> apply(4, UNKNOWN_COMMAND))
                 .isInstanceOf(UnknownFormatException.class)
                 .hasMessageContaining("field 40 of Request");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.v4.Shipment;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.format.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,10 +17,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LaterFormatTest {
+    private static final int LATER = KnownCommands.NEWEST_FORMAT + 1;
+
     @Test
     void theFormatInForceGoesWithTheStateAndItsCheckpoints(@TempDir Path dir) throws IOException {
         try (Replica replica = new Replica(dir.resolve("state"), 0, 1)) {
-            replica.state().enterFormat(6);
+            replica.state().enterFormat(LATER);
             replica.state().enterFormat(0);
             replica.applyEntry(List.of());
             replica.state().checkpoint(dir.resolve("checkpoint"));
@@ -28,11 +31,12 @@ class LaterFormatTest {
         }
 
         assertThatThrownBy(() -> new Replica(dir.resolve("state"), 0, 1).close())
-                .hasMessageContaining("the data is in format 6, and this build reads formats 1 to 5")
+                .hasMessageContaining(
+                        "the data is in format %s, and this build reads formats 1 to %s", LATER, LATER - 1)
                 .matches(failure -> !StateFiles.isDamage(failure));
         assertThatThrownBy(
                         () -> SavedState.open(dir.resolve("checkpoint"), 0, 1).close())
-                .hasMessageContaining("the data is in format 6");
+                .hasMessageContaining("the data is in format " + LATER);
     }
 
     /** Or a relay could stop every replica of the target. */

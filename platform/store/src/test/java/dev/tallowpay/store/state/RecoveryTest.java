@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.v4.GroupRecord;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.table.Database;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.StorageException;
@@ -108,10 +109,13 @@ class RecoveryTest {
             WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
             writes.put(
                     StorageKeys.SHARD,
-                    GroupRecord.newBuilder().setFormat(6).build().toByteArray());
+                    GroupRecord.newBuilder()
+                            .setFormat(KnownCommands.NEWEST_FORMAT + 1)
+                            .build()
+                            .toByteArray());
             database.add(writes);
         }
-        assertThatThrownBy(() -> open("live")).hasMessageContaining("format 6");
+        assertThatThrownBy(() -> open("live")).hasMessageContaining("format " + (KnownCommands.NEWEST_FORMAT + 1));
     }
 
     @Test

@@ -17,14 +17,15 @@ import java.util.stream.Stream;
 /** Objects as files. It never makes its root, which may be a share that is not mounted. */
 record FolderStore(Path root) implements ObjectStore {
     @Override
-    public boolean putOnce(String name, byte[] contents) throws IOException {
+    public boolean putOnce(String name, Upload contents) throws IOException {
         Path file = resolve(name);
         Path folder = file.resolveSibling(".").normalize();
         Folders.create(folder);
         Path draft = folder.resolve("." + UUID.randomUUID());
         boolean created = true;
-        try {
-            Folders.sync(Files.write(draft, contents));
+        try (InputStream bytes = contents.source().open()) {
+            Files.copy(bytes, draft);
+            Folders.sync(draft);
             // Unlike a rename, a link replaces nothing.
             Files.createLink(file, draft);
         } catch (FileAlreadyExistsException e) {

@@ -16,15 +16,28 @@ public interface ObjectStore extends AutoCloseable {
      *
      * @return false if it had one with other contents, which stays as it is
      */
-    boolean putOnce(String name, byte[] contents) throws IOException;
+    boolean putOnce(String name, Upload contents) throws IOException;
+
+    default boolean putOnce(String name, byte[] contents) throws IOException {
+        return putOnce(name, Upload.of(contents));
+    }
 
     /** Throws {@link NoSuchFileException} only if the store answers, and lacks the object. */
     InputStream get(String name) throws IOException;
 
     /** Reads the whole object. */
-    default boolean holds(String name, byte[] contents) throws IOException {
-        try (InputStream object = get(name)) {
-            return Arrays.equals(object.readNBytes(contents.length + 1), contents);
+    default boolean holds(String name, Upload contents) throws IOException {
+        int stepBytes = 64 << 10;
+        try (InputStream object = get(name);
+                InputStream own = contents.source().open()) {
+            byte[] step;
+            do {
+                step = own.readNBytes(stepBytes);
+                if (!Arrays.equals(object.readNBytes(stepBytes), step)) {
+                    return false;
+                }
+            } while (step.length == stepBytes);
+            return true;
         }
     }
 

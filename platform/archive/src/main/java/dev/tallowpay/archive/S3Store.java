@@ -1,8 +1,10 @@
 package dev.tallowpay.archive;
 
+import java.io.Closeable;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -17,7 +19,6 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -35,6 +36,31 @@ final class S3Store implements ObjectStore {
 
     private interface Call<T> {
         T run() throws IOException;
+    }
+
+    /** The library opens one for each attempt, and may leave the last open. */
+    private static final class Streams implements Closeable {
+        private final Upload contents;
+        private InputStream last = InputStream.nullInputStream();
+
+        Streams(Upload contents) {
+            this.contents = contents;
+        }
+
+        InputStream open() {
+            try {
+                close();
+                last = contents.source().open();
+                return last;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            last.close();
+        }
     }
 
     private final S3Client client;
@@ -64,18 +90,17 @@ final class S3Store implements ObjectStore {
     }
 
     @Override
-    public boolean putOnce(String name, byte[] contents) throws IOException {
+    public boolean putOnce(String name, Upload contents) throws IOException {
+        // It closes the stream.
+        String md5 = Md5Utils.md5AsBase64(contents.source().open());
         return call(name, () -> {
-            try {
+            try (Streams streams = new Streams(contents)) {
                 client.putObject(
                         put -> put.bucket(bucket)
                                 .key(keyOf(name))
                                 .ifNoneMatch("*")
-                                .contentMD5(Md5Utils.md5AsBase64(contents)),
-                        RequestBody.fromContentProvider(
-                                ContentStreamProvider.fromByteArrayUnsafe(contents),
-                                contents.length,
-                                "application/octet-stream"));
+                                .contentMD5(md5),
+                        RequestBody.fromContentProvider(streams::open, contents.bytes(), "application/octet-stream"));
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.archive.Upload;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.folder.DataFolder;
 import java.io.IOException;
@@ -67,7 +68,7 @@ public final class MountedFolder implements ObjectStore {
     }
 
     @Override
-    public boolean putOnce(String name, byte[] contents) throws IOException {
+    public boolean putOnce(String name, Upload contents) throws IOException {
         boolean right = mounted().putOnce(name, contents);
         mounted();
         return right;

@@ -2,6 +2,7 @@ package dev.tallowpay.store.archive;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.archive.Upload;
 import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.folder.DataFolder;
@@ -11,6 +12,7 @@ import dev.tallowpay.store.history.files.FinishedFile;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -139,7 +141,7 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
     }
 
     private static void put(LocalSegment segment, ObjectRef object, ObjectStore store) throws IOException {
-        byte[] bytes = FinishedFile.readChecked(segment.file());
+        Upload bytes = new Upload(segment.copy().getBytes(), () -> FinishedFile.streamChecked(segment.file()));
         requireRight(store.putOnce(nameOf(object), bytes) && store.holds(nameOf(object), bytes));
     }
 
@@ -147,7 +149,9 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
     void requireCopyOf(LocalSegment segment) throws IOException {
         ObjectRef object = segment.record().getObject();
         use("check", object, store -> {
-            requireRight(segment.isIn(store.get(nameOf(object), 0, (int) object.getBytes())));
+            try (InputStream archived = store.get(nameOf(object))) {
+                requireRight(segment.isIn(archived));
+            }
             return object;
         });
     }

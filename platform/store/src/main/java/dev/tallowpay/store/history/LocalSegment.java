@@ -2,9 +2,11 @@ package dev.tallowpay.store.history;
 
 import dev.tallowpay.store.history.records.SegmentCopy;
 import dev.tallowpay.store.history.records.SegmentRecord;
-import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.SegmentFiles;
+import dev.tallowpay.store.history.segment.SegmentReader;
+import dev.tallowpay.store.history.segment.SegmentReader.Placed;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -24,15 +26,22 @@ public record LocalSegment(int id, Path folder, SegmentRecord record, IntPredica
         return folder.resolve(SegmentFiles.nameOf(copy()));
     }
 
-    /** Whether its object, with these bytes, has every block that is needed. The replica that wrote it may have been wrong. */
-    public boolean isIn(byte[] object) throws IOException {
-        return SegmentFiles.bySealedOffset(folder, copy()).entrySet().stream()
-                .filter(own -> needed.test(own.getValue().slot()))
-                .allMatch(own -> {
-                    BlockFrame theirs =
-                            BlockFrame.at(object, SegmentFiles.offsetIn(record.getArchived(), own.getKey()));
-                    return theirs != null
-                            && Arrays.equals(theirs.bytes(), own.getValue().bytes());
-                });
+    /** Whether its object has every block that is needed. The replica that wrote it may have been wrong. */
+    public boolean isIn(InputStream object) throws IOException {
+        try (SegmentReader reader = new SegmentReader(folder, copy())) {
+            int readUntil = 0;
+            for (Placed own = reader.next(); own != null; own = reader.next()) {
+                if (needed.test(own.frame().slot())) {
+                    byte[] bytes = own.frame().bytes();
+                    int offset = SegmentFiles.offsetIn(record.getArchived(), own.sealedOffset());
+                    object.skipNBytes(offset - readUntil);
+                    if (offset < readUntil || !Arrays.equals(object.readNBytes(bytes.length), bytes)) {
+                        return false;
+                    }
+                    readUntil = offset + bytes.length;
+                }
+            }
+            return true;
+        }
     }
 }

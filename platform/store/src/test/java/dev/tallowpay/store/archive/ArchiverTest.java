@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.archive.Upload;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.Entry;
@@ -186,7 +187,7 @@ class ArchiverTest {
     private ObjectStore unreliable(ObjectStore store) {
         return new ObjectStore() {
             @Override
-            public boolean putOnce(String name, byte[] contents) throws IOException {
+            public boolean putOnce(String name, Upload contents) throws IOException {
                 mayFail();
                 boolean put = mishap.getAsBoolean() || store.putOnce(name, contents);
                 mayFail();

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.backup;
 
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.archive.Upload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -13,7 +14,7 @@ record FailingStore(ObjectStore store, BooleanSupplier fails) implements ObjectS
     }
 
     @Override
-    public boolean putOnce(String name, byte[] contents) throws IOException {
+    public boolean putOnce(String name, Upload contents) throws IOException {
         return call(() -> store.putOnce(name, contents));
     }
 

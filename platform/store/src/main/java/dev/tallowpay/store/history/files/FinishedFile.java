@@ -2,6 +2,7 @@ package dev.tallowpay.store.history.files;
 
 import dev.tallowpay.files.Sha256;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -10,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A file that never changes. Any thread may read it, but one that is interrupted closes it for all. */
 public record FinishedFile(Path path, FileChannel channel) implements AutoCloseable {
@@ -35,33 +37,65 @@ public record FinishedFile(Path path, FileChannel channel) implements AutoClosea
 
     /** The same check, in little memory. */
     public static void check(Path path) throws IOException {
-        try (FinishedFile file = open(path)) {
-            MessageDigest digest = Sha256.digest();
-            long size = file.channel.size();
-            for (long at = 0; at < size; at += STEP_BYTES) {
-                digest.update(file.read(at, (int) Math.min(STEP_BYTES, size - at)));
-            }
-            requireNamed(path, HexFormat.of().formatHex(digest.digest()));
+        try (InputStream bytes = streamChecked(path)) {
+            for (byte[] step = new byte[STEP_BYTES]; bytes.read(step) >= 0; ) {}
         }
+    }
+
+    /** The same check, which fails in place of the stream's end. */
+    public static InputStream streamChecked(Path path) throws IOException {
+        FinishedFile file = open(path);
+        return new InputStream() {
+            private final MessageDigest digest = Sha256.digest();
+            private long at;
+            private @Nullable String sha256;
+
+            @Override
+            public int read(byte[] target, int offset, int most) throws IOException {
+                int read = file.readSome(ByteBuffer.wrap(target, offset, Math.min(STEP_BYTES, most)), at);
+                if (read < 0) {
+                    sha256 = sha256 == null ? HexFormat.of().formatHex(digest.digest()) : sha256;
+                    requireNamed(path, sha256);
+                } else {
+                    digest.update(target, offset, read);
+                    at += read;
+                }
+                return read;
+            }
+
+            @Override
+            public int read() throws IOException {
+                byte[] one = new byte[1];
+                return read(one) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+            }
+
+            @Override
+            public void close() {
+                file.close();
+            }
+        };
     }
 
     public byte[] read(long offset, int count) throws IOException {
         byte[] bytes = new byte[count];
         for (int at = 0; at < count; ) {
-            int read;
-            try {
-                read = channel.read(ByteBuffer.wrap(bytes, at, Math.min(STEP_BYTES, count - at)), offset + at);
-            } catch (ClosedChannelException e) {
-                throw e;
-            } catch (IOException e) {
-                throw new BadFileException(path, e);
-            }
+            int read = readSome(ByteBuffer.wrap(bytes, at, Math.min(STEP_BYTES, count - at)), offset + at);
             if (read < 0) {
                 throw new BadFileException(path, "is too short");
             }
             at += read;
         }
         return bytes;
+    }
+
+    private int readSome(ByteBuffer target, long offset) throws IOException {
+        try {
+            return channel.read(target, offset);
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new BadFileException(path, e);
+        }
     }
 
     @Override

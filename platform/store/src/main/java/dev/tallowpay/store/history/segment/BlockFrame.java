@@ -7,6 +7,7 @@ import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
+import dev.tallowpay.store.history.files.FinishedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -44,6 +45,15 @@ public record BlockFrame(byte[] bytes) {
             return null;
         }
         return new BlockFrame(length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+
+    /** The same of a file. */
+    static @Nullable BlockFrame at(FinishedFile file, int offset) throws IOException {
+        long left = file.channel().size() - offset;
+        int length = left < OVERHEAD
+                ? 0
+                : ByteBuffer.wrap(file.read(offset, BODY_AT)).getInt(LENGTH_AT);
+        return length < OVERHEAD || length > left ? null : at(file.read(offset, length), 0);
     }
 
     public int slot() {

@@ -4,14 +4,11 @@ import dev.tallowpay.store.history.files.BadFileException;
 import dev.tallowpay.store.history.files.DraftFile;
 import dev.tallowpay.store.history.files.FinishedFile;
 import dev.tallowpay.store.history.records.SegmentCopy;
+import dev.tallowpay.store.history.segment.SegmentReader.Placed;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,19 +40,21 @@ public final class SegmentFiles {
 
     /** Writes a copy with only these slots. Returns the same copy if it has no others, and null if it has none of them. */
     public static @Nullable SegmentCopy keepOnly(Path folder, SegmentCopy copy, IntPredicate slots) throws IOException {
-        Map<Integer, BlockFrame> frames = bySealedOffset(folder, copy);
-        if (!frames.values().removeIf(frame -> !slots.test(frame.slot()))) {
+        if (!hasOtherSlots(folder, copy, slots)) {
             return copy;
         }
-        try (DraftFile file = new DraftFile(folder)) {
+        try (SegmentReader reader = new SegmentReader(folder, copy);
+                DraftFile file = new DraftFile(folder)) {
             List<Integer> gaps = new ArrayList<>();
             int keptUntil = 0;
-            for (Map.Entry<Integer, BlockFrame> kept : frames.entrySet()) {
-                if (keptUntil < kept.getKey()) {
-                    gaps.addAll(List.of(keptUntil, kept.getKey() - keptUntil));
+            for (Placed block = reader.next(); block != null; block = reader.next()) {
+                if (slots.test(block.frame().slot())) {
+                    if (keptUntil < block.sealedOffset()) {
+                        gaps.addAll(List.of(keptUntil, block.sealedOffset() - keptUntil));
+                    }
+                    file.write(block.frame().bytes());
+                    keptUntil = block.sealedOffset() + block.frame().bytes().length;
                 }
-                file.write(kept.getValue().bytes());
-                keptUntil = kept.getKey() + kept.getValue().bytes().length;
             }
             return file.size() == 0
                     ? null
@@ -64,30 +63,28 @@ public final class SegmentFiles {
     }
 
     public static List<BlockFrame> read(Path folder, SegmentCopy copy) throws IOException {
-        Path file = folder.resolve(nameOf(copy));
-        return framesOf(file, List.of(FinishedFile.readChecked(file)));
-    }
-
-    /** In order. */
-    public static Map<Integer, BlockFrame> bySealedOffset(Path folder, SegmentCopy copy) throws IOException {
-        Map<Integer, BlockFrame> frames = new LinkedHashMap<>();
-        int offset = 0;
-        int gap = 0;
-        for (BlockFrame frame : read(folder, copy)) {
-            if (gap < copy.getGapsCount() && copy.getGaps(gap) == offset) {
-                offset += copy.getGaps(gap + 1);
-                gap += 2;
+        List<BlockFrame> frames = new ArrayList<>();
+        try (SegmentReader reader = new SegmentReader(folder, copy)) {
+            for (Placed block = reader.next(); block != null; block = reader.next()) {
+                frames.add(block.frame());
             }
-            frames.put(offset, frame);
-            offset += frame.bytes().length;
         }
         return frames;
     }
 
     /** Makes a bad file whole from another of its name. Both may be damaged, if not in the same block. */
     public static void mend(Path bad, Path other) throws IOException {
-        try (DraftFile file = new DraftFile(bad.resolveSibling("."))) {
-            for (BlockFrame frame : framesOf(bad, List.of(Files.readAllBytes(bad), Files.readAllBytes(other)))) {
+        try (FinishedFile first = FinishedFile.open(bad);
+                FinishedFile second = FinishedFile.open(other);
+                DraftFile file = new DraftFile(bad.resolveSibling("."))) {
+            long end = Math.max(first.channel().size(), second.channel().size());
+            while (file.size() < end) {
+                int at = Math.toIntExact(file.size());
+                BlockFrame frame = BlockFrame.at(first, at);
+                frame = frame != null ? frame : BlockFrame.at(second, at);
+                if (frame == null) {
+                    throw new BadFileException(bad, "has a bad block at " + at);
+                }
                 file.write(frame.bytes());
             }
             finish(file);
@@ -95,17 +92,13 @@ public final class SegmentFiles {
         FinishedFile.check(bad);
     }
 
-    private static List<BlockFrame> framesOf(Path file, List<byte[]> copies) throws BadFileException {
-        List<BlockFrame> frames = new ArrayList<>();
-        int end = copies.stream().mapToInt(copy -> copy.length).max().orElseThrow();
-        for (int at = 0; at < end; at += frames.getLast().bytes().length) {
-            int offset = at;
-            frames.add(copies.stream()
-                    .map(copy -> BlockFrame.at(copy, offset))
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElseThrow(() -> new BadFileException(file, "has a bad block at " + offset)));
+    private static boolean hasOtherSlots(Path folder, SegmentCopy copy, IntPredicate slots) throws IOException {
+        try (SegmentReader reader = new SegmentReader(folder, copy)) {
+            Placed block = reader.next();
+            while (block != null && slots.test(block.frame().slot())) {
+                block = reader.next();
+            }
+            return block != null;
         }
-        return frames;
     }
 }

@@ -1,10 +1,12 @@
 package dev.tallowpay.store.commands;
 
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Units;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.FlatNotice;
@@ -17,7 +19,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes notices to their owners: at once on this shard, and else through the outbox. Nothing here can fail. */
-public record Notices(Holdings holdings, Outbox outbox, Postings postings, Stock stock, OpenHolds holds, Step step)
+public record Notices(
+        Holdings holdings, Outbox outbox, Postings postings, Stock stock, OpenHolds holds, Step step, FieldWriter out)
         implements Inbox.Owners {
     @Override
     public void prefetch(List<FlatNotice> notices) {
@@ -32,7 +35,8 @@ public record Notices(Holdings holdings, Outbox outbox, Postings postings, Stock
             stock.release(owner, notice.release());
             return;
         }
-        postings.post(owner, postings.balanceOf(owner), entry, null);
+        FlatEntry posted = step.format() >= KnownCommands.TRANSIT_FORMAT ? entry.postedAt(step.timeMs(), out) : entry;
+        postings.post(owner, postings.balanceOf(owner), posted, null);
         if (entry.kind() == Entry.Kind.ORDER_VALUE) {
             List<Units> sold = entry.reservation() == 0 ? List.of() : stock.sell(owner, entry);
             if (entry.holdS() > 0) {

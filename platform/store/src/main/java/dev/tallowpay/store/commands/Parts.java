@@ -1,5 +1,6 @@
 package dev.tallowpay.store.commands;
 
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
@@ -87,7 +88,7 @@ public final class Parts {
         OpenHolds open = new OpenHolds(rows, table, holdings, record);
 
         Postings postings = new Postings(accounts, recent, effects, step, load);
-        notices = new Notices(holdings, outbox, postings, stock, open, step);
+        notices = new Notices(holdings, outbox, postings, stock, open, step, new FieldWriter());
         fences = new Fences(rows, notices, record);
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(open, shelves, notices, step);

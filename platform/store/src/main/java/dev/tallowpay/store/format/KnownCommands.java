@@ -29,6 +29,9 @@ public final class KnownCommands {
     /** From this one on, cursors have digests, which the gateways of earlier releases refuse. */
     public static final int CURSOR_FORMAT = 5;
 
+    /** From this one on, a credit's entry says when it arrived. */
+    public static final int TRANSIT_FORMAT = 6;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 6;
 

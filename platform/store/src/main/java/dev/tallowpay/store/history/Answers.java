@@ -12,6 +12,7 @@ import dev.tallowpay.store.history.segment.OwnerPart;
 import dev.tallowpay.store.history.segment.SegmentFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,11 +22,31 @@ import org.jspecify.annotations.Nullable;
 /** Answers questions from what fetches have found, or says which fetches are needed. Any thread may ask, and none waits. */
 final class Answers {
     private static final int QUESTION_BYTES = 512;
-    private static final int EXCERPT_BYTES = 2048;
+    private static final int PLACE_BYTES = 128;
 
-    /** What a search found when the slot had so many blocks. It is an answer only if nothing was lacking. It gathers what it needs of archived blocks, since the cache may not hold them all at once. */
+    /**
+     * What a search found when the slot had so many blocks. It is an answer only if nothing was lacking. It gathers what it
+     * needs of archived blocks, since the cache may not hold them all at once.
+     *
+     * @param lacking in the order in which the search reads them
+     */
     private record Finding(
-            long changes, int blocks, Object answer, List<BlockPlace> lacking, Map<BlockPlace, OwnerPart> excerpts) {}
+            long changes, int blocks, Object answer, List<BlockPlace> lacking, Map<BlockPlace, OwnerPart> excerpts) {
+        /** The blocks that have yet to come, and that the search would reach. */
+        List<BlockPlace> wanted(Question<?> question) {
+            List<BlockPlace> wanted = new ArrayList<>();
+            long bytes = 0;
+            for (int i = 0; i < lacking.size() && bytes < question.enoughBytes(); i++) {
+                OwnerPart excerpt = excerpts.get(lacking.get(i));
+                if (excerpt == null) {
+                    wanted.add(lacking.get(i));
+                } else {
+                    bytes += excerpt.keptBytes();
+                }
+            }
+            return wanted;
+        }
+    }
 
     private final BlockReader reader;
     private final Published published;
@@ -53,9 +74,8 @@ final class Answers {
             if (found.lacking().isEmpty()) {
                 return (T) found.answer();
             }
-            List<Fetch> downloads = found.lacking().stream()
-                    .filter(place -> !found.excerpts().containsKey(place))
-                    .map(place -> new Fetch(Fetch.Kind.ARCHIVED, () -> download(place, question, found.excerpts())))
+            List<Fetch> downloads = found.wanted(question).stream()
+                    .map(place -> new Fetch(Fetch.Kind.ARCHIVED, () -> download(place, question, found)))
                     .toList();
             if (!downloads.isEmpty()) {
                 throw new NotInMemory(downloads);
@@ -75,15 +95,15 @@ final class Answers {
                 T answer = question.answer(search);
                 List<BlockPlace> lacking = search.lacking();
                 Map<BlockPlace, OwnerPart> kept = lacking.isEmpty() ? Map.of() : excerpts;
-                int largestBlock =
-                        lacking.stream().mapToInt(BlockPlace::bytes).max().orElse(0);
                 findings.put(
                         question,
                         new Finding(
                                 contents.changes(), contents.slots().get(slot).getBlocks(), answer, lacking, kept),
                         QUESTION_BYTES
-                                + largestBlock
-                                + EXCERPT_BYTES * (kept.size() + lacking.size())
+                                + PLACE_BYTES * lacking.size()
+                                + kept.values().stream()
+                                        .mapToInt(OwnerPart::heapBytes)
+                                        .sum()
                                 + question.heapBytes(answer));
             });
         } catch (IOException e) {
@@ -100,14 +120,19 @@ final class Answers {
         return excerpts.get(place);
     }
 
-    private void download(BlockPlace place, Question<?> question, Map<BlockPlace, OwnerPart> excerpts) {
+    private void download(BlockPlace place, Question<?> question, Finding finding) {
+        if (!finding.wanted(question).contains(place)) {
+            return;
+        }
         SegmentRecord segment = published.contents().segments().get(place.segment());
         try {
             int offset = SegmentFiles.offsetIn(segment.getArchived(), place.offset());
             byte[] read =
                     archive.read(segment.getObject(), offset, place.bytes(), bytes -> place.confirm(bytes) != null);
             BlockFrame frame = Objects.requireNonNull(place.confirm(read));
-            excerpts.put(place, question.excerpt(frame.partOf(question.owner())));
+            OwnerPart excerpt = question.excerpt(frame.partOf(question.owner()));
+            finding.excerpts().put(place, excerpt);
+            findings.put(question, Objects.requireNonNullElse(findings.get(question), finding), excerpt.heapBytes());
             fromArchive.put(place, frame, QUESTION_BYTES + place.bytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -149,11 +149,9 @@ public final class FileHistory implements History {
     }
 
     @Override
-    public List<Entry> entries(Party owner, long firstSequence, int count) {
-        return count == 0
-                ? List.of()
-                : Records.parse(OwnerHistory.parser(), answers.to(new Question.OfEntries(owner, firstSequence, count)))
-                        .getEntriesList();
+    public List<Entry> entries(Party owner, EntryRange range) {
+        return Records.parse(OwnerHistory.parser(), answers.to(new Question.OfEntries(owner, range)))
+                .getEntriesList();
     }
 
     @Override

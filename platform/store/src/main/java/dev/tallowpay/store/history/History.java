@@ -60,8 +60,8 @@ public interface History extends AutoCloseable {
 
     boolean hasCredit(Party owner, CreditQuery credit);
 
-    /** All of them must be in searchable segments. */
-    List<Entry> entries(Party owner, long firstSequence, int count);
+    /** Those that are read first: at least one, and no more than fill a page. All must be in searchable segments. */
+    List<Entry> entries(Party owner, EntryRange range);
 
     /** Whether the entry, which must be in a searchable segment, has this {@linkplain EventDigests digest}. */
     boolean hasEntry(Party owner, long sequence, long digest);

@@ -29,6 +29,11 @@ sealed interface Question<T> {
     /** All that the answer needs of a block. */
     OwnerPart excerpt(OwnerPart part) throws IOException;
 
+    /** Its search ends once the excerpts so far have entries of so many bytes. */
+    default int enoughBytes() {
+        return Integer.MAX_VALUE;
+    }
+
     int heapBytes(T answer);
 
     record OfKey(Party owner, Text key) implements Question<Recalled> {
@@ -124,20 +129,25 @@ sealed interface Question<T> {
     }
 
     /** Its answer stays serialized. A cache full of parsed entries would make every collection of garbage long. */
-    record OfEntries(Party owner, long first, int count) implements Question<byte[]> {
+    record OfEntries(Party owner, EntryRange range) implements Question<byte[]> {
         @Override
         public Fetch.Kind cost() {
-            return count > 1 ? Fetch.Kind.STATEMENT : Fetch.Kind.RECORD;
+            return range.count() > 1 ? Fetch.Kind.STATEMENT : Fetch.Kind.RECORD;
         }
 
         @Override
         public byte[] answer(Search search) throws IOException {
-            return search.entries(first, count);
+            return search.entries(range);
         }
 
         @Override
         public OwnerPart excerpt(OwnerPart part) throws IOException {
-            return part.only(sequence -> sequence >= first && sequence < first + count);
+            return part.only(range::has);
+        }
+
+        @Override
+        public int enoughBytes() {
+            return EntryRange.READ_BYTES;
         }
 
         @Override

@@ -1,7 +1,6 @@
 package dev.tallowpay.store.history;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
@@ -105,31 +104,35 @@ final class Search {
         return false;
     }
 
-    /** A serialized {@link OwnerHistory} with only these. */
-    byte[] entries(long first, int count) throws IOException {
-        FieldWriter entries = new FieldWriter();
-        long end = first + count;
-        long next = first;
-        ItemCursor blocks = contents.indexes().find(IndexKind.PAGES, slot, ownerHash, first);
-        while (next < end && blocks.next()) {
-            OwnerPart part = read(new Hit(blocks));
-            if (!lacking.isEmpty()) {
-                next = blocks.rank() + 1;
-            }
-            for (; next >= part.firstSequence() && next < Math.min(end, part.endSequence()); next++) {
-                part.write(next, entries.begin(OwnerHistory.ENTRIES_FIELD_NUMBER))
-                        .end();
-            }
+    /** A serialized {@link OwnerHistory} with those that are read first. */
+    byte[] entries(EntryRange range) throws IOException {
+        GatheredEntries gathered = new GatheredEntries(range);
+        ItemCursor blocks = contents.indexes().find(IndexKind.PAGES, slot, ownerHash, range.first());
+        List<Hit> earlier = new ArrayList<>();
+        boolean more = blocks.next();
+        for (; more && blocks.rank() < range.last(); more = blocks.next()) {
+            earlier.add(new Hit(blocks));
         }
-        if (next < end) {
-            throw new IOException("sealed history lacks entry " + next + " of an owner in slot " + slot);
+        gather(range.newestFirst() ? List.of() : earlier, gathered);
+        // Another owner's hash may be the same, so the next block need not have the last entry.
+        int lacked = lacking.size();
+        while (more && !gathered.isFull() && !gathered.has(range.last()) && lacking.size() == lacked) {
+            gathered.add(read(new Hit(blocks)));
+            more = blocks.next();
         }
-        return entries.finish();
+        gather(range.newestFirst() ? earlier.reversed() : List.of(), gathered);
+        return lacking.isEmpty() ? gathered.write() : new byte[0];
+    }
+
+    private void gather(List<Hit> blocks, GatheredEntries gathered) throws IOException {
+        for (int i = 0; i < blocks.size() && !gathered.isFull(); i++) {
+            gathered.add(read(blocks.get(i)));
+        }
     }
 
     boolean hasEntry(long sequence, long digest) throws IOException {
         return endsAnArchivedBlock(sequence, digest)
-                || OwnerHistory.parseFrom(entries(sequence, 1)).getEntriesList().stream()
+                || OwnerHistory.parseFrom(entries(new EntryRange(sequence, 1, false))).getEntriesList().stream()
                         .anyMatch(entry -> EventDigests.of(entry) == digest);
     }
 

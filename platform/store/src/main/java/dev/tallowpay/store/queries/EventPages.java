@@ -9,9 +9,8 @@ import dev.tallowpay.store.api.v4.Events;
 import dev.tallowpay.store.api.v4.EventsQuery;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
-import dev.tallowpay.store.cold.Fetch;
-import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.history.EntryRange;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.recent.Past;
 import dev.tallowpay.store.table.Page;
@@ -20,9 +19,6 @@ import java.util.List;
 
 /** Pages of an owner's events, in either direction. */
 record EventPages(Past past) {
-    /** Entries can be long, so a page is read in steps until it is full. */
-    private static final int STEP = 128;
-
     /** Whether the cursor's event is among the owner's entries, and not one of a history that was lost. */
     boolean hasCursor(Party owner, long entries, EventsQuery query) {
         long sequence = query.getCursor();
@@ -61,24 +57,15 @@ record EventPages(Past past) {
     }
 
     private List<Event> look(Party owner, long start, boolean backwards, long left, Page<Event> page) {
-        long wanted = Math.min(left, page.room());
-        List<Fetch> missing = new ArrayList<>();
-        for (int done = 0; done < wanted && !page.isFull(); done += STEP) {
-            int count = (int) Math.min(STEP, wanted - done);
-            long first = backwards ? start - done - count : start + done + 1;
-            try {
-                List<Entry> entries = past.entries(owner, first, count);
-                for (int i = 0; i < count && !page.isFull(); i++) {
-                    int at = backwards ? count - 1 - i : i;
-                    Event event = eventOf(first + at, entries.get(at));
-                    page.add(event, event.getSerializedSize());
-                }
-            } catch (NotInMemory e) {
-                missing.addAll(e.fetches());
+        int count = (int) Math.min(left, page.room());
+        EntryRange range = new EntryRange(backwards ? start - count : start + 1, count, backwards);
+        while (range.count() > 0 && !page.isFull()) {
+            List<Entry> entries = past.entries(owner, range);
+            for (int i = 0; i < entries.size() && !page.isFull(); i++) {
+                Event event = eventOf(range.sequenceAt(i), entries.get(i));
+                page.add(event, event.getSerializedSize());
             }
-        }
-        if (!missing.isEmpty()) {
-            throw new NotInMemory(missing);
+            range = range.after(entries.size());
         }
         return page.items();
     }

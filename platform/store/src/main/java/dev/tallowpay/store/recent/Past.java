@@ -12,6 +12,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.history.EntryRange;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.moves.Holdings;
@@ -25,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An owner's whole history, for the applying thread: what is sealed, and what is recent. Owners are given by their keys. */
 public final class Past {
@@ -119,33 +121,41 @@ public final class Past {
     /** Whether the entry, which must exist, has this {@linkplain EventDigests digest}. */
     public boolean hasEntry(Party party, long sequence, long digest) {
         byte[] owner = StorageKeys.owner(party);
-        for (Segment segment : segmentsOf(owner)) {
-            Item item = segment.withSequence(owner, sequence);
-            if (item != null) {
-                return EventDigests.of(item.entry()) == digest;
-            }
-        }
-        return history.hasEntry(party, sequence, digest);
+        Item item = withSequence(segmentsOf(owner), owner, sequence);
+        return item != null ? EventDigests.of(item.entry()) == digest : history.hasEntry(party, sequence, digest);
     }
 
-    /** They must all exist. */
-    public List<Entry> entries(Party party, long firstSequence, int count) {
+    /** Those that are read first: at least one, and no more than fill a page. They must all exist. */
+    public List<Entry> entries(Party party, EntryRange range) {
         byte[] owner = StorageKeys.owner(party);
-        List<Entry> newestFirst = new ArrayList<>();
-        int left = count;
-        for (Segment segment : segmentsOf(owner)) {
-            for (; left > 0; left--) {
-                Item item = segment.withSequence(owner, firstSequence + left - 1);
-                if (item == null) {
-                    break;
-                }
-                newestFirst.add(item.entry());
+        List<Segment> segments = segmentsOf(owner);
+        List<Entry> entries = new ArrayList<>();
+        for (int bytes = 0; entries.size() < range.count() && bytes < EntryRange.READ_BYTES; ) {
+            Item item = withSequence(segments, owner, range.sequenceAt(entries.size()));
+            if (item == null) {
+                break;
+            }
+            entries.add(item.entry());
+            bytes += item.message().length();
+        }
+        if (!entries.isEmpty()) {
+            return entries;
+        }
+        int sealed = range.count();
+        while (withSequence(segments, owner, range.first() + sealed - 1) != null) {
+            sealed--;
+        }
+        return history.entries(party, new EntryRange(range.first(), sealed, range.newestFirst()));
+    }
+
+    private static @Nullable Item withSequence(List<Segment> segments, byte[] owner, long sequence) {
+        for (Segment segment : segments) {
+            Item item = segment.withSequence(owner, sequence);
+            if (item != null) {
+                return item;
             }
         }
-        if (left > 0) {
-            newestFirst.addAll(history.entries(party, firstSequence, left).reversed());
-        }
-        return newestFirst.reversed();
+        return null;
     }
 
     private List<Item> withSerial(Party party, ByteString serial, Party counterparty) {

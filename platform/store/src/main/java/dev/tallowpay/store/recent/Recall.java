@@ -60,7 +60,8 @@ public record Recall(History history) {
                     .setEntry(event.getEntry().toBuilder()
                             .clearLines()
                             .clearReference()
-                            .clearKey()));
+                            .clearKey()
+                            .clearTransitMs()));
         }
         return recalled.build();
     }

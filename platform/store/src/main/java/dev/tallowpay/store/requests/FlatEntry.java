@@ -4,6 +4,7 @@ import static dev.tallowpay.store.requests.Fields.BYTES;
 import static dev.tallowpay.store.requests.Fields.NUMBER;
 import static dev.tallowpay.store.requests.Fields.TAG;
 
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
@@ -31,8 +32,20 @@ public record FlatEntry(
         return parse(Span.of(entry.toByteArray()), true);
     }
 
+    /** The same entry, as its receiver posts it at that time. */
+    public FlatEntry postedAt(long nowMs, FieldWriter out) {
+        if (nowMs == timeMs) {
+            return this;
+        }
+        byte[] posted = out.fields(bytes)
+                .sint64(Entry.TRANSIT_MS_FIELD_NUMBER, nowMs - timeMs)
+                .finish();
+        return new FlatEntry(
+                Span.of(posted), kind, timeMs, counterparty, change, heldChange, serial, holdS, reservation, version);
+    }
+
     /** Takes only what protobuf can parse later. The key is not checked, so it may be allowed only in the store's own. */
-    public static FlatEntry parse(Span bytes, boolean mayHaveKey) {
+    public static FlatEntry parse(Span bytes, boolean isOwn) {
         int kind = 0;
         long timeMs = 0;
         Span counterparty = Span.EMPTY;
@@ -57,7 +70,9 @@ public record FlatEntry(
                 case Entry.STATUS_FIELD_NUMBER * TAG + BYTES ->
                     version = Fields.parse(OrderStatus.parser(), in.bytes().toByteArray())
                             .getVersion();
-                case Entry.KEY_FIELD_NUMBER * TAG + BYTES -> InvalidRequest.unless(mayHaveKey, "a notice has a key");
+                case Entry.KEY_FIELD_NUMBER * TAG + BYTES -> InvalidRequest.unless(isOwn, "a notice has a key");
+                case Entry.TRANSIT_MS_FIELD_NUMBER * TAG + NUMBER ->
+                    InvalidRequest.unless(isOwn, "a notice was posted");
                 default -> throw Fields.malformed();
             }
         }

@@ -13,6 +13,7 @@ import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.history.EntryRange;
 import dev.tallowpay.store.history.FileHistory;
 import dev.tallowpay.store.history.History;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -318,7 +319,7 @@ class ArchiverTest {
         }
 
         void assertWhole() {
-            assertThat(NotInMemory.await(() -> history.entries(OWNER, 1, SEGMENTS)))
+            assertThat(NotInMemory.await(() -> history.entries(OWNER, new EntryRange(1, SEGMENTS, false))))
                     .hasSize(SEGMENTS)
                     .containsOnly(entry);
         }

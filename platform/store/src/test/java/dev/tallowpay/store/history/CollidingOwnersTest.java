@@ -58,7 +58,7 @@ class CollidingOwnersTest {
             FileHistoryTest.save(history);
 
             for (Party owner : OWNERS) {
-                assertThat(fetching(() -> history.entries(owner, 1, SEGMENTS * SALES)))
+                assertThat(RandomPast.entries(history, owner, new EntryRange(1, SEGMENTS * SALES, false)))
                         .isEqualTo(IntStream.range(0, SEGMENTS * SALES)
                                 .mapToObj(number -> sale(owner, number))
                                 .toList());

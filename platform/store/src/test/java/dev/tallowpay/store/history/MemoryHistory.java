@@ -88,13 +88,16 @@ public final class MemoryHistory implements History {
     }
 
     @Override
-    public synchronized List<Entry> entries(Party owner, long firstSequence, int count) {
-        return entriesOf(owner).subList((int) firstSequence - 1, (int) firstSequence - 1 + count);
+    public synchronized List<Entry> entries(Party owner, EntryRange range) {
+        List<Entry> entries = entriesOf(owner).subList((int) range.first() - 1, (int) range.last());
+        return range.newestFirst() ? entries.reversed() : entries;
     }
 
     @Override
     public boolean hasEntry(Party owner, long sequence, long digest) {
-        return EventDigests.of(entries(owner, sequence, 1).getFirst()) == digest;
+        return EventDigests.of(
+                        entries(owner, new EntryRange(sequence, 1, false)).getFirst())
+                == digest;
     }
 
     @Override

@@ -73,8 +73,8 @@ final class RandomPast {
     void check(History history, Slots slots) {
         for (Party owner : ownersIn(slots).toList()) {
             int length = lengths.getOrDefault(owner, 0);
-            List<Entry> all = lists.entries(owner, 1, length);
-            assertSame(history, asked -> asked.entries(owner, 1, length));
+            List<Entry> all = entries(lists, owner, new EntryRange(1, length, false));
+            assertSame(history, asked -> entries(asked, owner, new EntryRange(1, length, false)));
             List<OrderId> orders = all.stream()
                     .map(entry -> SealedOrder.orderOf(owner, entry))
                     .filter(Objects::nonNull)
@@ -91,7 +91,9 @@ final class RandomPast {
             for (int i = 0; i < 5 && length > 0; i++) {
                 int first = random.nextInt(length);
                 int count = random.nextInt(Math.min(length - first, 300) + 1);
-                assertSame(history, asked -> asked.entries(owner, first + 1L, count));
+                for (boolean newestFirst : List.of(false, true)) {
+                    assertSame(history, asked -> entries(asked, owner, new EntryRange(first + 1L, count, newestFirst)));
+                }
                 CreditQuery credit = CreditQuery.newBuilder()
                         .setPayer(all.get(first).getCounterparty())
                         .setSerial(all.get(first).getSerial())
@@ -101,6 +103,15 @@ final class RandomPast {
                 assertSame(history, asked -> asked.key(owner, key));
             }
         }
+    }
+
+    /** All of them, in as many reads as it takes. */
+    static List<Entry> entries(History history, Party owner, EntryRange range) {
+        List<Entry> all = new ArrayList<>();
+        while (all.size() < range.count()) {
+            all.addAll(fetching(() -> history.entries(owner, range.after(all.size()))));
+        }
+        return all;
     }
 
     /** Runs the fetches until there is an answer. */

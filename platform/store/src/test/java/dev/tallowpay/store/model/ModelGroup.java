@@ -131,7 +131,8 @@ public final class ModelGroup {
             stock.release(owner, notice.getRelease());
         } else if (notice.hasEntry()) {
             Entry entry = notice.getEntry();
-            owner.post(entry);
+            owner.post(
+                    entry.toBuilder().setTransitMs(timeMs - entry.getTimeMs()).build());
             if (entry.getKind() == Entry.Kind.ORDER) {
                 List<Units> sold = stock.sell(owner, entry.getReservation());
                 if (entry.getHoldS() > 0) {

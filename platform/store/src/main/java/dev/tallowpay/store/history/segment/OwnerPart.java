@@ -26,8 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class OwnerPart {
     public static final OwnerPart NONE = new OwnerPart(new WireFields(new byte[0], 0, 0), 0);
 
-    private record Range(int from, int until) {}
+    private record Range(int from, int until) {
+        int length() {
+            return until - from;
+        }
+    }
 
+    private static final int HEAP_OF_A_PART = 256;
+    private static final int HEAP_OF_A_RANGE = 32;
     private static final Range LEFT_OUT = new Range(-1, -1);
 
     private final byte[] bytes;
@@ -58,7 +64,7 @@ public final class OwnerPart {
         for (Range entry : whole.entries) {
             if (wanted.test(firstSequence + entries.size())) {
                 int from = kept.size();
-                kept.write(whole.bytes, entry.from(), entry.until() - entry.from());
+                kept.write(whole.bytes, entry.from(), entry.length());
                 entries.add(new Range(from, kept.size()));
             } else {
                 entries.add(LEFT_OUT);
@@ -80,6 +86,20 @@ public final class OwnerPart {
         return firstSequence + entries.size();
     }
 
+    /** As it is stored. */
+    public int bytesOf(long sequence) {
+        return entries.get((int) (sequence - firstSequence)).length();
+    }
+
+    /** Of the array that it keeps: a whole block, or in a copy only the wanted entries. */
+    public int keptBytes() {
+        return bytes.length;
+    }
+
+    public int heapBytes() {
+        return HEAP_OF_A_PART + bytes.length + HEAP_OF_A_RANGE * (entries.size() + keys.size());
+    }
+
     /** With its time and its serial. */
     public Entry entry(long sequence) throws InvalidProtocolBufferException {
         return Entry.parseFrom(write(sequence, new FieldWriter()).finish());
@@ -88,7 +108,7 @@ public final class OwnerPart {
     /** The same, as fields to be parsed. Its time comes twice, and protobuf takes the later. */
     public FieldWriter write(long sequence, FieldWriter out) throws InvalidProtocolBufferException {
         Range stored = entries.get((int) (sequence - firstSequence));
-        out.fields(new Span(bytes, stored.from(), stored.until() - stored.from()));
+        out.fields(new Span(bytes, stored.from(), stored.length()));
         long timeMs = baseMs;
         boolean hasSerial = false;
         for (WireFields fields = fieldsOf(stored); fields.next(); ) {
@@ -128,8 +148,7 @@ public final class OwnerPart {
         for (Range settled : keys) {
             if (hasKey(settled, SettledKey.KEY_FIELD_NUMBER, key)) {
                 return Recalled.newBuilder()
-                        .setSettled(
-                                SettledKey.parser().parseFrom(bytes, settled.from(), settled.until() - settled.from()))
+                        .setSettled(SettledKey.parser().parseFrom(bytes, settled.from(), settled.length()))
                         .build();
             }
         }

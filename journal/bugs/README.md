@@ -23,6 +23,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A suspended pricing node charged a replaced price](core-suspended-pricing-charges-old-price.md)
 - [A second `accept-loss` put the term ahead of the clock](core-third-loss-revives-accepted-loss.md)
 - [A leader that callers could not reach kept its shard](core-unreachable-leader-stays.md)
+- [Long baskets ended a store with the least heap](record-least-store-heap-runs-out.md)
 - [Catalog uploads filled the store's heap](engine-imports-fill-store-heap.md)
 - [A journal position had 44 bits and no guard](journal-position-overflow.md)
 - [A backlog of bulky entries could fill a replica's memory](K13-bulky-replay.md)

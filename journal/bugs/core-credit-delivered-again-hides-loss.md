@@ -19,6 +19,7 @@ So every build must give the same cursor for event 3 in both histories. One read
 | Take no new key after a loss until the credits in transit have arrived | Credits from two groups can still change places. And one stopped group would close another. |
 | Give a credit a new time after a loss | The two sides of an order would differ, and holds expire by that time. |
 
-**Open.** A running digest of each owner's events would be exact. It must be stored with every entry, so it needs a format 6, which was not built.
+**Fix, in format 6.** The receiver's entry gets `transit_ms`, the group's time at its posting less the time of its payment, and the digest covers it. Every event is then named by the time at which its own group posted it, and all that follows a loss is posted later than what was lost.
+It costs 2 or 3 bytes for a credit that crosses groups. A running digest of each owner's events would rest on no time at all, but costs 8 bytes for every entry and a place in every account. An event without the field keeps its digest, so stored cursors still work.
 
-**Test.** [The script](../../harness/finds/core-credit-delivered-again-hides-loss/run), which is expected to fail.
+**Test.** `CursorAfterLossTest`, with one and three credits in transit, before and after a seal. The script on real processes got its 400, and was then deleted.

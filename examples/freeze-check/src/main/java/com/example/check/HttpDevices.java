@@ -1,5 +1,6 @@
 package com.example.check;
 
+import dev.tallowpay.overload.CallDates;
 import dev.tallowpay.overload.RetryPlan;
 import java.io.IOException;
 import java.net.URI;
@@ -39,12 +40,14 @@ final class HttpDevices implements Devices {
 
     @Override
     public CompletableFuture<Boolean> ask() {
+        long now = System.currentTimeMillis();
         HttpRequest.Builder request = asked++ % 2 == 0
                 ? HttpRequest.newBuilder(edge.resolve("/api/availability"))
                 : HttpRequest.newBuilder(edge.resolve("/api/orders"))
-                        .header("Idempotency-Key", "order-" + asked)
+                        .header("Idempotency-Key", CallDates.key(now).toString())
                         .POST(HttpRequest.BodyPublishers.noBody());
         request.timeout(BUDGET.plus(RetryPlan.ANSWER_GRACE)).header("Deadline-Ms", Long.toString(BUDGET.toMillis()));
+        request.header("Began-Ms", Long.toString(now));
         return attempt(request, 1, System.nanoTime() + PATIENCE.toNanos());
     }
 

@@ -10,6 +10,7 @@ import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.client.http.Answer;
 import dev.tallowpay.client.http.HttpConnection;
 import dev.tallowpay.client.http.UnprocessedException;
+import dev.tallowpay.overload.CallDates;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.threads.OwnThreads;
@@ -34,6 +35,9 @@ final class Attempts<T> {
     private final Tokens tokens;
     private final long startedAt;
 
+    /** The wall clock when the call began. */
+    private final long beganMillis;
+
     /** The end of the caller's patience, in which only an answer that was given at the last deadline is waited for. */
     private final long graceNanos;
 
@@ -54,6 +58,7 @@ final class Attempts<T> {
         this.request = request;
         this.tokens = tokens;
         this.startedAt = startedAt;
+        this.beganMillis = System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedAt);
         this.graceNanos =
                 Math.min(RetryPlan.ANSWER_GRACE.toNanos(), Deadline.nanosOf(gateways.settings.patience()) / 8);
     }
@@ -149,6 +154,7 @@ final class Attempts<T> {
         await(sent, Math.min(intention().timeoutNanos(sentAt), patience), (answer, failure) -> {
             long now = System.nanoTime();
             if (failure == null) {
+                correctClock(connection.gateway(), answer, now - sentAt);
                 onAnswer(answer, now);
                 return;
             }
@@ -176,6 +182,9 @@ final class Attempts<T> {
         headers.put("Deadline-Ms", Long.toString(deadlineMillis(connection, now)));
         headers.put("Patience-Ms", Long.toString(intention().patienceMillis(now)));
         headers.put("Attempt", Integer.toString(intention().number()));
+        headers.put(
+                "Began-Ms",
+                Long.toString(CallDates.began(beganMillis, gateways.clockOffsetsMillis[connection.gateway()])));
         if (!request.body().isEmpty()) {
             headers.put("Content-Type", "application/json");
         }
@@ -187,6 +196,11 @@ final class Attempts<T> {
             headers.put("Retry-Ticket", ticket);
         }
         return headers;
+    }
+
+    private void correctClock(int gateway, Answer answer, long roundTripNanos) {
+        gateways.clockOffsetsMillis[gateway] = CallDates.corrected(
+                gateways.clockOffsetsMillis[gateway], answer.nowMillis(), System.currentTimeMillis(), roundTripNanos);
     }
 
     private void onAnswer(Answer answer, long now) {

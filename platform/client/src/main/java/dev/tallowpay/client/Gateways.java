@@ -13,10 +13,14 @@ final class Gateways {
     final HttpTransport transport;
     final Connections<HttpConnection> connections;
 
+    /** How far each gateway's clock is known to be ahead of this machine's. Used only on the loop. */
+    final long[] clockOffsetsMillis;
+
     Gateways(ClientSettings settings, RandomGenerator random) {
         this.settings = settings;
         this.transport = new HttpTransport(settings.gateways(), settings.tls(), random);
         this.connections = new Connections<>(transport, new Home(transport.gateways(), random, transport.nanos()));
+        this.clockOffsetsMillis = new long[transport.gateways()];
     }
 
     Gateways(ClientSettings settings) {

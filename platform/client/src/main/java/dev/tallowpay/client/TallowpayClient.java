@@ -22,10 +22,10 @@ import dev.tallowpay.client.Messages.Refund;
 import dev.tallowpay.client.Messages.Stock;
 import dev.tallowpay.client.Messages.TopUp;
 import dev.tallowpay.client.Messages.Voided;
+import dev.tallowpay.overload.CallDates;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +225,7 @@ public final class TallowpayClient {
     }
 
     private <T> Write<T> write(String method, Target target, String body, Class<T> answer) {
-        return new Write<>(
-                gateways, new Request<>(method, target, true, UUID.randomUUID().toString(), body, answer));
+        String key = CallDates.key(System.currentTimeMillis()).toString();
+        return new Write<>(gateways, new Request<>(method, target, true, key, body, answer));
     }
 }

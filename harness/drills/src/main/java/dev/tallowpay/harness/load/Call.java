@@ -57,6 +57,12 @@ final class Call extends Timers.Timer {
     @Nullable
     Connections<OwnConnection> device;
 
+    /** If the attempts say when the call began, by the clock of {@link #shopper}'s device. */
+    @Nullable
+    Clocks clocks;
+
+    int shopper;
+
     /** Whether any attempt of a write ended unknown. */
     boolean doubted;
 

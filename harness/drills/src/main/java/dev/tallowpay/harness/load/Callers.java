@@ -58,6 +58,7 @@ final class Callers {
                 : RuledRetrying.never(lane, crowd.population, crowd.home(lane, device), plannedAt);
         Call call = new Call(spell, ask, crowd.population, retrying, extra, new Ending(this, device, whenDone));
         call.device = spell.counted ? crowd.device(lane, device) : null;
+        crowd.date(call, device);
         call.fire();
     }
 
@@ -65,6 +66,7 @@ final class Callers {
         Retrying retrying = new OurRetrying(lane, intention);
         Call call = Call.resume(spell, ask, crowd.population, retrying, new Ending(this, device, null), past);
         call.device = crowd.device(lane, device);
+        crowd.date(call, device);
         return call;
     }
 

@@ -24,6 +24,7 @@ public sealed interface Client {
      * @param obeysHints whether {@code Retry-After}, in whole seconds, replaces the scheduled wait
      * @param sendsDeadline whether it sends {@code Deadline-Ms}
      * @param marksRetries whether it sends {@code Attempt}
+     * @param datesCalls whether it sends {@code Began-Ms}, by a clock that it never corrects
      * @param reconnects whether it speaks HTTP/1.1 and opens a new connection after each failure
      * @param submitsTwiceShare the share of writes sent twice at once, as by a double click
      * @param paysAgainShare the share of checkouts given up as refused that are begun anew with a new key
@@ -35,6 +36,7 @@ public sealed interface Client {
             boolean obeysHints,
             boolean sendsDeadline,
             boolean marksRetries,
+            boolean datesCalls,
             boolean reconnects,
             double submitsTwiceShare,
             double paysAgainShare,

@@ -19,6 +19,7 @@ final class Crowd {
 
     final Population population;
     final int size;
+    final Clocks clocks;
 
     private final int firstShopper;
     private final int stride;
@@ -31,6 +32,7 @@ final class Crowd {
         int parts = world.settings().parts();
         int turn = lane * parts + world.part();
         this.population = population;
+        clocks = new Clocks(population);
         this.firstShopper = firstShopper + turn;
         stride = world.lanes() * parts;
         size = Math.ceilDiv(Math.max(0, population.devices() - turn), stride);
@@ -81,10 +83,12 @@ final class Crowd {
         return Names.shopper(firstShopper + device * stride);
     }
 
-    /** How far ahead this device's clock is. */
-    long clockOffsetNanos(int device) {
-        long most = population.link().clockOffset().toNanos();
-        return Math.floorMod(Catalog.scramble(shopper(device)), 2 * most + 1) - most;
+    /** Gives the call its device's clock, if this client dates its calls. Those of the rival policies do not. */
+    void date(Call call, int device) {
+        if (population.client() instanceof Client.Foreign foreign ? foreign.datesCalls() : comparison == null) {
+            call.clocks = clocks;
+            call.shopper = shopper(device);
+        }
     }
 
     long patienceMillis(int device) {

@@ -140,6 +140,9 @@ final class Send extends Timers.Timer implements Exchange {
         } else {
             request.with(Header.DEADLINE_MS, budgetMillis);
         }
+        if (call.clocks != null) {
+            request.with(Header.BEGAN_MS, call.clocks.beganMillis(call.shopper, gateway, call.plannedAt));
+        }
         return request;
     }
 
@@ -225,6 +228,10 @@ final class Send extends Timers.Timer implements Exchange {
                 .setHintMs(received.retryAfterS() > 0 ? received.retryAfterMs() : 0)
                 .setBooked(received.ticket() != null)
                 .setReplayed(received.replayed());
+        if (received.nowMs() != 0 && call.clocks != null) {
+            long roundTrip = now - leftAt + link().latency().toNanos();
+            call.clocks.heard(call.shopper, gateway, received.nowMs(), roundTrip, now);
+        }
         Body body = lane.bodies.read(received, call.ask);
         record.setProblem(body.problem);
         if (!received.saysComeBack()) {

@@ -96,7 +96,8 @@ interface Source {
             for (; boundary - lead <= now && boundary < span.until(); boundary += period) {
                 for (owed += perSecond(arrivals.rate(), callers, span, boundary) * period / 1e9; owed >= 1; owed--) {
                     int device = callers.anyDevice();
-                    long at = Math.max(boundary - callers.crowd.clockOffsetNanos(device), Math.min(now, boundary));
+                    long ahead = callers.crowd.clocks.aheadNanos(callers.crowd.shopper(device));
+                    long at = Math.max(boundary - ahead, Math.min(now, boundary));
                     callers.spell.lane.timers.set(Timers.of(() -> callers.begin(device, at)), at);
                 }
             }

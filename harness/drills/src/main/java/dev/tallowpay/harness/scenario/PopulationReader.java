@@ -37,10 +37,14 @@ final class PopulationReader {
                 "latency",
                 "read_bytes_per_s",
                 "clock_offset",
+                "wrong_clocks",
                 "sticky",
                 "round_robin");
         if (fields.map().has("foreign") && fields.map().has("own_connection")) {
             throw fields.map().required("own_connection").error("only our own client can have one; see 'reconnects'");
+        }
+        if (fields.map().has("wrong_clocks") && !fields.map().has("clock_offset")) {
+            throw fields.map().required("wrong_clocks").error("say with 'clock_offset' how wrong they may be");
         }
         return fields.build(() -> new Population(
                 name,
@@ -58,6 +62,7 @@ final class PopulationReader {
                         fields.time("latency", Link.IDEAL.latency()),
                         fields.count("read_bytes_per_s", Link.IDEAL.readBytesPerSecond()),
                         fields.time("clock_offset", Link.IDEAL.clockOffset()),
+                        fields.share("wrong_clocks", Link.IDEAL.wrongClocksShare()),
                         fields.flag("sticky", Link.IDEAL.sticky()),
                         fields.flag("round_robin", Link.IDEAL.roundRobin()))));
     }
@@ -79,6 +84,7 @@ final class PopulationReader {
                 "obeys_hints",
                 "sends_deadline",
                 "marks_retries",
+                "dates_calls",
                 "reconnects",
                 "submits_twice",
                 "pays_again",
@@ -90,6 +96,7 @@ final class PopulationReader {
                 client.flag("obeys_hints", false),
                 client.flag("sends_deadline", false),
                 client.flag("marks_retries", false),
+                client.flag("dates_calls", false),
                 client.flag("reconnects", false),
                 client.share("submits_twice", 0),
                 client.share("pays_again", 0),

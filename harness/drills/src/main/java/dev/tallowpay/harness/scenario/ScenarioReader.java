@@ -79,6 +79,8 @@ public final class ScenarioReader {
             "stall-then-growth",
             "flash-crowd",
             "quiet-then-busy",
+            "sale-after-a-lull",
+            "growing-bursts",
             "catalog-import",
             "pause-then-reads",
             "starved-machine",

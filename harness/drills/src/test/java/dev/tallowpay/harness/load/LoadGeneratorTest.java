@@ -24,12 +24,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +112,33 @@ class LoadGeneratorTest {
     }
 
     @Test
+    void aShareOfTheClocksIsWrongUntilAnAnswerHasToldTheTime() throws Exception {
+        Link wrong = new Link(Duration.ZERO, 0, Duration.ofDays(1_000), 0.2, false, false);
+        Population some = new Population("some", 1_000, OURS.patience(), OURS.deadline(), new Client.Ours(), wrong);
+        try (MockGateway gateway = new MockGateway(seen -> {
+            Map<String, String> headers = new HashMap<>(BOOKED.headers());
+            headers.put("now-ms", Long.toString(System.currentTimeMillis()));
+            return seen.headers().contains("retry-ticket") ? DECLINED : new Reply(503, headers, "{}");
+        })) {
+            run(checkouts(some), Duration.ofSeconds(2), gateway.url());
+
+            long now = System.currentTimeMillis();
+            Predicate<Seen> misdated =
+                    seen -> Math.abs(Long.parseLong(seen.headers().get("began-ms")) - now) > 120_000;
+            assertThat(byKey(gateway).stream()
+                            .map(List::getFirst)
+                            .mapToInt(first -> misdated.test(first) ? 1 : 0)
+                            .average()
+                            .orElseThrow())
+                    .isBetween(0.05, 0.35);
+            assertThat(gateway.checkouts())
+                    .filteredOn(seen -> seen.headers().contains("retry-ticket"))
+                    .isNotEmpty()
+                    .noneMatch(misdated);
+        }
+    }
+
+    @Test
     void aCallerWhoWaitsLongComesBackAsItLeft() throws Exception {
         Reply muchLater = new Reply(
                 503,
@@ -132,7 +161,7 @@ class LoadGeneratorTest {
     @Test
     void aForeignClientFollowsItsScheduleUnmarkedOnNewConnections() throws Exception {
         Duration wait = Duration.ofMillis(50);
-        Client rude = new Client.Foreign(List.of(wait, wait), 0, false, false, false, true, 0, 0, false);
+        Client rude = new Client.Foreign(List.of(wait, wait), 0, false, false, false, false, true, 0, 0, false);
         Population foreign = new Population("foreign", 100, OURS.patience(), OURS.deadline(), rude, Link.IDEAL);
         try (MockGateway gateway = new MockGateway(_ -> BOOKED)) {
             assertThat(run(checkouts(foreign), gateway.url())).allMatch(request -> request.getAttemptsCount() == 3);
@@ -140,7 +169,7 @@ class LoadGeneratorTest {
             assertThat(gateway.checkouts()).map(Seen::connection).doesNotHaveDuplicates();
             assertThat(gateway.checkouts())
                     .flatMap(seen -> seen.headers().names())
-                    .doesNotContain("attempt", "deadline-ms", "patience-ms", "retry-ticket");
+                    .doesNotContain("attempt", "deadline-ms", "patience-ms", "retry-ticket", "began-ms");
         }
     }
 
@@ -246,7 +275,7 @@ class LoadGeneratorTest {
     @Test
     void aBalancerDealsAttemptsOutWhateverTheirTicketsAndPatienceIsSpread() throws Exception {
         Patience spread = new Patience(Duration.ofSeconds(5), Duration.ofSeconds(30));
-        Link balanced = new Link(Duration.ZERO, 0, Duration.ZERO, false, true);
+        Link balanced = new Link(Duration.ZERO, 0, Duration.ZERO, 1, false, true);
         Population crowd = new Population("crowd", 1_000, spread, OURS.deadline(), new Client.Ours(), balanced);
         try (MockGateway booking = new MockGateway(_ -> BOOKED);
                 MockGateway serving = new MockGateway(_ -> DECLINED)) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP response, with the headers that devices read.
  *
- * @param retryAfterS 0 if the header is absent or no whole number, and likewise {@code retryAfterMs}
+ * @param retryAfterS 0 if the header is absent or no whole number, and likewise {@code retryAfterMs} and {@code nowMs}
  */
 public record Answer(
         int status,
@@ -16,12 +16,14 @@ public record Answer(
         int retryAfterMs,
         @Nullable String ticket,
         boolean replayed,
+        long nowMs,
         byte[] body) {
     private static final AsciiString OUTCOME = AsciiString.cached("outcome");
     private static final AsciiString RETRY_AFTER = AsciiString.cached("retry-after");
     private static final AsciiString RETRY_AFTER_MS = AsciiString.cached("retry-after-ms");
     private static final AsciiString RETRY_TICKET = AsciiString.cached("retry-ticket");
     private static final AsciiString REPLAYED = AsciiString.cached("idempotent-replayed");
+    private static final AsciiString NOW_MS = AsciiString.cached("now-ms");
     private static final AsciiString STATUS = AsciiString.cached(":status");
 
     /** Gathers an answer's headers. */
@@ -32,6 +34,7 @@ public record Answer(
         private int retryAfterMs;
         private @Nullable String ticket;
         private boolean replayed;
+        private long nowMs;
 
         /** The name must be in lower case. */
         @Override
@@ -48,11 +51,13 @@ public record Answer(
                 ticket = value.toString();
             } else if (is(name, REPLAYED)) {
                 replayed = AsciiString.contentEquals("true", value);
+            } else if (is(name, NOW_MS)) {
+                nowMs = longNumber(value);
             }
         }
 
         Answer with(byte[] body) {
-            return new Answer(status, outcome, retryAfterS, retryAfterMs, ticket, replayed, body);
+            return new Answer(status, outcome, retryAfterS, retryAfterMs, ticket, replayed, nowMs, body);
         }
 
         /** Spares most names the hashing that {@code equals} begins with. */
@@ -62,8 +67,13 @@ public record Answer(
     }
 
     private static int number(CharSequence text) {
+        long number = longNumber(text);
+        return number > Integer.MAX_VALUE ? 0 : (int) number;
+    }
+
+    private static long longNumber(CharSequence text) {
         try {
-            return Math.max(0, Integer.parseInt(text, 0, text.length(), 10));
+            return Math.max(0, Long.parseLong(text, 0, text.length(), 10));
         } catch (NumberFormatException e) {
             return 0;
         }

@@ -14,7 +14,8 @@ public final class Outgoing {
         DEADLINE_MS,
         ATTEMPT,
         PATIENCE_MS,
-        RETRY_TICKET;
+        RETRY_TICKET,
+        BEGAN_MS;
 
         static final Header[] ALL = values();
 

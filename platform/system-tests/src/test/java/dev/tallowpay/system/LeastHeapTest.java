@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 class LeastHeapTest extends CommandTest {
     private static final String MERCHANT = "merchant:m";
 
-    /** They fill three segments. */
-    private static final int ORDERS = 1_800;
+    /** They fill five segments. */
+    private static final int ORDERS = 3_600;
 
     @Test
     void longBasketsAreSoldArchivedAndReadBack() throws IOException {
@@ -49,7 +49,7 @@ class LeastHeapTest extends CommandTest {
                     assertPageAfter(order / 2, cluster);
                 }
             });
-            inParallel(ORDERS / 8, page -> assertPageAfter(4 * page, cluster));
+            inParallel(ORDERS / 8, page -> assertPageAfter(5 * page, cluster));
 
             assertThat(cluster.balance(MERCHANT)).isEqualTo(100L * ORDERS);
             assertThat(pidsOfStores(cluster.control())).isEqualTo(pids);
@@ -81,7 +81,7 @@ class LeastHeapTest extends CommandTest {
             }
         };
         try (var threads = Executors.newCachedThreadPool()) {
-            IntStream.range(0, 16)
+            IntStream.range(0, 32)
                     .mapToObj(_ -> CompletableFuture.runAsync(caller, threads))
                     .toList()
                     .forEach(CompletableFuture::join);

@@ -100,9 +100,16 @@ public final class AcceptedLoss {
     }
 
     private boolean catchUp(Groups groups, int group) throws IOException {
-        return cluster.topology().archive().isPresent()
+        var catchUp = new GroupCatchUp(cluster, groups, group, giveUp, report);
+        boolean restarted = cluster.topology().archive().isPresent()
                 && (groups.has(group, GroupCatchUp.HALTED) || groups.says(group, LOST))
-                && new GroupCatchUp(cluster, groups, group, giveUp, report).run();
+                && catchUp.run();
+        if (restarted) {
+            awaitComparison(group);
+            // The archive may go on beyond a damaged object, or have a second history.
+            catchUp.listAbandoned();
+        }
+        return restarted;
     }
 
     /** Until the group knows whether it still lacks anything. */

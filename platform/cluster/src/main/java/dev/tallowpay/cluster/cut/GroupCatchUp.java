@@ -26,6 +26,7 @@ final class GroupCatchUp {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private final Consoles consoles;
+    private final AbandonedWrites abandoned;
     private final Groups groups;
     private final int group;
     private final boolean giveUp;
@@ -34,6 +35,7 @@ final class GroupCatchUp {
 
     GroupCatchUp(Cluster cluster, Groups groups, int group, boolean giveUp, Consumer<String> report) {
         consoles = new Consoles(cluster);
+        abandoned = new AbandonedWrites(cluster, group, report);
         this.groups = groups;
         this.group = group;
         this.giveUp = giveUp;
@@ -53,6 +55,7 @@ final class GroupCatchUp {
         if (failure.isPresent() && (begun || !isWholeSoFar())) {
             doWithout(failure.get());
             if (!begun) {
+                listAbandoned();
                 return false;
             }
         }
@@ -63,11 +66,13 @@ final class GroupCatchUp {
                 .forEach(damage -> report.accept("Giving up what cannot be read: " + damage + "."));
         Optional<Instant> rival = end(Kind.FORKED);
         if (rival.isPresent() && !begun) {
+            listAbandoned();
             giveUpRival(rival.get());
             return false;
         }
         Optional<Instant> unfit = end(Kind.OUTGROWN);
         if (unfit.isPresent() && !begun) {
+            listAbandoned();
             giveUpUnfit(unfit.get());
             return false;
         }
@@ -76,6 +81,7 @@ final class GroupCatchUp {
                     + end(Kind.WHOLE)
                             .map(" Its log there ends at %s."::formatted)
                             .orElse(""));
+            listAbandoned();
             return false;
         }
         end(Kind.BEHIND)
@@ -84,6 +90,23 @@ final class GroupCatchUp {
         tell(findings.keySet(), "halt");
         tell(findings.keySet(), "resume");
         return true;
+    }
+
+    /** If a replica has seen more in the archive than it has itself, nothing is given up without the list. */
+    void listAbandoned() throws IOException {
+        try {
+            abandoned.list();
+        } catch (IOException e) {
+            if (findings.values().stream()
+                    .anyMatch(finding ->
+                            finding.kind() != Kind.WHOLE || !finding.damage().isEmpty())) {
+                throw new IOException(
+                        "nothing is given up, since the writes that store group %s would abandon cannot be listed: %s"
+                                .formatted(group, e.getMessage()),
+                        e);
+            }
+            report.accept("The archive could not be searched for abandoned writes: " + e.getMessage() + ".");
+        }
     }
 
     private void tell(Collection<Slot> replicas, String step) throws NodeFailure {

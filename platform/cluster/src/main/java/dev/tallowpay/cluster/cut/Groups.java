@@ -127,14 +127,16 @@ public final class Groups {
 
     /** Has the group's leader put a command through its log. Throws if the store turns it down. */
     Answer write(int group, String... words) throws IOException {
+        return taken(group, words[0], Answer.parseFrom(askLeader(group, words)));
+    }
+
+    byte[] askLeader(int group, String... words) throws IOException {
         Slot leader = leader(group);
-        byte[] answer;
         try (ConsoleClient console = consoles.connect(leader, WRITE_PATIENCE)) {
-            answer = console.ask(words);
+            return console.ask(words);
         } catch (IOException e) {
             throw new LeaderFailure(new NodeFailure(leader, e));
         }
-        return taken(group, words[0], Answer.parseFrom(answer));
     }
 
     static Answer taken(int group, String command, Answer answer) throws IOException {

@@ -13,6 +13,7 @@ import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.AcceptLoss;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.MoveStep;
@@ -25,8 +26,10 @@ import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.backup.KeptLog;
 import dev.tallowpay.store.history.SectionSource;
 import dev.tallowpay.store.replica.Ticks;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +39,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** A replica's side of {@code backup}, {@code books}, growth and {@code accept-loss}. A command's second word names its cut. */
 public final class StoreConsole implements Console {
@@ -47,12 +51,20 @@ public final class StoreConsole implements Console {
     private final int shard;
     private final Service replica;
     private final Pins pins;
+    private final Supplier<KeptLog> log;
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("cut").daemon().factory());
 
     /** Checkpoints are made in {@code scratch}, which the replica empties when it starts. */
     public StoreConsole(
-            Node node, int shard, Service replica, CheckpointSource source, SectionSource archive, Path scratch) {
+            Node node,
+            int shard,
+            Service replica,
+            CheckpointSource source,
+            SectionSource archive,
+            Path scratch,
+            Supplier<KeptLog> log) {
+        this.log = log;
         this.node = node;
         this.replica = replica;
         this.shard = shard;
@@ -77,6 +89,8 @@ public final class StoreConsole implements Console {
             case "seal" -> ask(Command.newBuilder().setSeal(Seal.getDefaultInstance()));
             case "write" -> ask(Command.newBuilder().setWrite(parse(Write.parser(), words)));
             case "query" -> ask(parse(Query.parser(), words).toBuilder());
+            case "queries" -> askEach(words.subList(1, words.size()));
+            case "accounts-for" -> accountsFor(log.get(), words.subList(1, words.size()));
             case "give" ->
                 ask(Command.newBuilder().setMove(MoveStep.newBuilder().setGive(parse(Move.parser(), words))));
             case "reopen" ->
@@ -86,6 +100,26 @@ public final class StoreConsole implements Console {
                 ask(Command.newBuilder().setMove(MoveStep.newBuilder().setTake(parse(Shipment.parser(), words))));
             default -> offTheLoop(() -> onDisk(words.getFirst(), words.get(1), words.subList(2, words.size())));
         };
+    }
+
+    /** Their answers, each with its length. One that was refused has an empty answer. */
+    private CompletableFuture<byte[]> askEach(List<String> queries) {
+        List<CompletableFuture<byte[]>> answers = queries.stream()
+                .map(query -> answer(List.of("query", query)).exceptionally(_ -> new byte[0]))
+                .toList();
+        return offTheLoop(() -> {
+            var all = new ByteArrayOutputStream();
+            for (CompletableFuture<byte[]> answer : answers) {
+                Answer.parseFrom(answer.get()).writeDelimitedTo(all);
+            }
+            return all.toByteArray();
+        });
+    }
+
+    private CompletableFuture<byte[]> accountsFor(KeptLog own, List<String> entries) {
+        return offTheLoop(
+                () -> own.accountsFor(entries.stream().map(KeptLog.Item::parse).toList())
+                        .toByteArray());
     }
 
     private byte[] onDisk(String command, String cut, List<String> rest) throws IOException, InterruptedException {

@@ -35,6 +35,11 @@ public final class Entries {
 
     /** Applies the next entry to a state that serves nobody. It waits for the disk, unless that stays full. */
     public static void replay(StateMachine state, Entry entry) throws IOException {
+        replay(state, entry, false);
+    }
+
+    /** The same, with the answers to its {@link #commandsInTime} if they are wanted. */
+    public static List<byte[]> replay(StateMachine state, Entry entry, boolean answer) throws IOException {
         long began = System.nanoTime();
         while (!state.hasRoom() && !state.maintain()) {
             if (System.nanoTime() - began > ROOM_LIMIT.toNanos()
@@ -43,7 +48,7 @@ public final class Entries {
             }
             LockSupport.parkNanos(ROOM_POLL.toNanos());
         }
-        apply(state, state.appliedIndex() + 1, entry, Fence.open(entry.getPayload()), false);
+        return apply(state, state.appliedIndex() + 1, entry, Fence.open(entry.getPayload()), answer);
     }
 
     /** The group's time at this entry, if it was {@code earlierMs} at the one before. */
@@ -51,7 +56,7 @@ public final class Entries {
         return new LogEntry(0, 0, 0, batch.getTimeMs(), commandsInTime(batch)).timeAfter(earlierMs);
     }
 
-    private static List<byte[]> commandsInTime(Batch batch) {
+    public static List<byte[]> commandsInTime(Batch batch) {
         List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
         // The entry that raises the format has a command without a deadline, which is not for this build.
         for (int i = 0; i < batch.getDeadlineMicrosCount(); i++) {

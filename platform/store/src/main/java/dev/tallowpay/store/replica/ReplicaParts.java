@@ -19,6 +19,7 @@ import dev.tallowpay.store.archive.Archiver;
 import dev.tallowpay.store.archive.MarkArchive;
 import dev.tallowpay.store.archive.SegmentArchive;
 import dev.tallowpay.store.backup.ContinuousBackup;
+import dev.tallowpay.store.backup.KeptLog;
 import dev.tallowpay.store.cut.StoreConsole;
 import dev.tallowpay.store.digest.OutvotedStates;
 import dev.tallowpay.store.folder.DataFolder;
@@ -170,8 +171,14 @@ final class ReplicaParts {
                 node, peers.self(), raft, watermark, marks, log::last, applier::status, intake::open, this::take);
         fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, probation);
         tickCommands = new Ticks(probation, peers.shard(), loop);
-        console =
-                new StoreConsole(node, peers.shard(), probation, new Checkpoints(applier), archive, folder.snapshots());
+        console = new StoreConsole(
+                node,
+                peers.shard(),
+                probation,
+                new Checkpoints(applier),
+                archive,
+                folder.snapshots(),
+                () -> KeptLog.of(state, watermark.ofLog().term()));
         archiving = new ArchivingGroup(probation, applier, peers.shard(), loop);
         shipped = new ShippedReplica(
                 group,

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,16 +130,13 @@ class ArchivedTailTest {
         return Optional.of(view.build());
     }
 
-    /** A known issue: see journal/catching-up-from-the-archive.md. */
-    @Tag("known-issue")
+    /** See journal/catching-up-from-the-archive.md for why not. */
     @Test
-    void expectedToFailHistoriesThatTouchDifferentShoppersAreMerged() throws Exception {
+    void historiesThatTouchDifferentShoppersAreNotMergedEither() throws Exception {
         pay(old, Build.ownersOn(0, 2, "shopper:", 2).getLast(), "own");
         lastWrite = old.lastEntry();
 
-        assertThat(compare(old, false).kind())
-                .as("this known issue seems cured: expect both payments")
-                .isEqualTo(Kind.FORKED);
+        assertThat(compare(old, false).kind()).isEqualTo(Kind.FORKED);
     }
 
     private static void pay(LoggedGroup group, String shopper, String key) throws IOException {

@@ -1,0 +1,193 @@
+package dev.tallowpay.cluster.cut;
+
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tallowpay.domain.OrderIds;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.CartLine;
+import dev.tallowpay.store.api.v4.Checkout;
+import dev.tallowpay.store.api.v4.Decision;
+import dev.tallowpay.store.api.v4.KeyStatus;
+import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.Product;
+import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.backup.AbandonedLog;
+import dev.tallowpay.store.backup.AbandonedWrite;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A file with a line of JSON for each abandoned write. docs/money.md describes the fields. */
+final class AbandonedLines implements AbandonedLog.Reader, Closeable {
+    /** With nothing but ASCII, no caller's text can end a line, or steer a terminal. */
+    private static final ObjectMapper JSON =
+            JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+
+    private static final String UNKNOWN = "unknown";
+
+    private final Writer out;
+    private final KeptHistory kept;
+    private final List<AbandonedWrite> waiting = new ArrayList<>();
+    private long writes;
+    private boolean whole = true;
+
+    AbandonedLines(Path file, KeptHistory kept) throws IOException {
+        out = Files.newBufferedWriter(file);
+        this.kept = kept;
+    }
+
+    long writes() {
+        return writes;
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    @Override
+    public void take(AbandonedWrite write) throws IOException {
+        writes++;
+        waiting.add(write);
+        if (waiting.size() == KeptHistory.AT_ONCE) {
+            finish();
+        }
+    }
+
+    @Override
+    public void miss(String reason) throws IOException {
+        whole = false;
+        finish();
+        print(JSON.createObjectNode().put("unreadable", reason));
+    }
+
+    /** Writes the lines that wait for their keys to be looked up. */
+    void finish() throws IOException {
+        Map<Write, KeyStatus> keys =
+                kept.keysOf(waiting.stream().map(AbandonedWrite::write).toList());
+        for (AbandonedWrite write : waiting) {
+            print(lineOf(write, keys.get(write.write())));
+        }
+        waiting.clear();
+    }
+
+    @Override
+    public void close() throws IOException {
+        out.close();
+    }
+
+    private void print(ObjectNode line) throws IOException {
+        out.write(JSON.writeValueAsString(line) + "\n");
+    }
+
+    private static ObjectNode lineOf(AbandonedWrite abandoned, @Nullable KeyStatus kept) {
+        Write write = abandoned.write();
+        ObjectNode line = JSON.createObjectNode()
+                .put("time", Instant.ofEpochMilli(abandoned.timeMs()).toString())
+                .put("group", abandoned.group())
+                .put("owner", Names.subject(write.getOwner()))
+                .put("key", Names.spell(write.getKey().getText()))
+                .put("request_id", Names.spell(write.getKey().getRequestId()))
+                .put("kind", nameOf(write.getKindCase()))
+                .put(
+                        "outcome",
+                        abandoned.decision().map(AbandonedLines::outcomeOf).orElse(UNKNOWN))
+                .put("kept", kept == null ? UNKNOWN : nameOf(kept.getState()));
+        if (kept != null && kept.hasRequestId()) {
+            line.put("kept_request_id", Names.spell(kept.getRequestId()));
+        }
+        abandoned.amount().ifPresent(amount -> line.put("amount", amount));
+        describe(write, line);
+        return line;
+    }
+
+    private static void describe(Write write, ObjectNode line) {
+        Party owner = write.getOwner();
+        switch (write.getKindCase()) {
+            case CHECKOUT -> checkout(write, line);
+            case TOP_UP ->
+                payment(owner, Names.shopper(write.getTopUp().getShopper()), line)
+                        .put("reference", write.getTopUp().getReference());
+            case PAYOUT ->
+                payment(owner, Names.operator(write.getPayout().getOperator()), line)
+                        .put("reference", write.getPayout().getReference());
+            case REFUND ->
+                payment(owner, order(owner, write.getRefund().getOrder(), line), line)
+                        .put("reference", write.getRefund().getReference());
+            case CAPTURE -> payment(order(owner, write.getCapture().getOrder(), line), owner, line);
+            case VOID_HOLD -> payment(owner, order(owner, write.getVoidHold(), line), line);
+            case PUT_PRODUCT -> product(write.getPutProduct(), line);
+            case CHANGE_PRICE ->
+                line.put("sku", write.getChangePrice().getSku())
+                        .put("price", write.getChangePrice().getPrice());
+            case CHANGE_STOCK ->
+                line.put("sku", write.getChangeStock().getSku())
+                        .put("change", write.getChangeStock().getChange());
+            case REMOVE_PRODUCT -> line.put("sku", write.getRemoveProduct());
+            case ADD_TO_CART -> cartLine(write.getAddToCart(), line);
+            case SET_CART_LINE -> cartLine(write.getSetCartLine(), line);
+            case REMOVE_FROM_CART -> cartLine(write.getRemoveFromCart(), line);
+            default -> {} // The key is all there is to it.
+        }
+    }
+
+    private static void checkout(Write write, ObjectNode line) {
+        Checkout checkout = write.getCheckout();
+        Party merchant = Names.merchant(checkout.getMerchant());
+        OrderId order = OrderId.newBuilder()
+                .setShopper(write.getOwner().getShopper())
+                .setSerial(Names.serial(write.getKey().getText()))
+                .build();
+        ArrayNode items = payment(order(merchant, order, line), merchant, line)
+                .put("reference", checkout.getReference())
+                .putArray("items");
+        checkout.getLinesList()
+                .forEach(item -> items.addObject()
+                        .put("sku", item.getSku())
+                        .put("quantity", item.getQuantity())
+                        .put("price", item.getPrice()));
+    }
+
+    private static ObjectNode payment(Party from, Party to, ObjectNode line) {
+        return line.put("from", Names.subject(from)).put("to", Names.subject(to));
+    }
+
+    /** Adds its id, and returns its shopper. */
+    private static Party order(Party merchant, OrderId order, ObjectNode line) {
+        Span id = OrderIds.ofSerial(
+                OrderIds.shopperOf(order), order.getSerial().toByteArray(), Span.of(Names.subject(merchant)));
+        line.put("order_id", id.text());
+        return Names.shopper(order.getShopper());
+    }
+
+    private static void product(Product product, ObjectNode line) {
+        line.put("sku", product.getSku()).put("price", product.getPrice()).put("hold_s", product.getHoldS());
+        if (product.hasStock()) {
+            line.put("stock", product.getStock());
+        }
+    }
+
+    private static void cartLine(CartLine item, ObjectNode line) {
+        line.put("merchant", item.getMerchant()).put("sku", item.getSku()).put("quantity", item.getQuantity());
+    }
+
+    private static String outcomeOf(Decision decision) {
+        return nameOf(decision.hasApplied() ? KeyStatus.State.APPLIED : KeyStatus.State.NOT_APPLIED);
+    }
+
+    private static String nameOf(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -134,6 +134,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Token keys that the link key does not give](wrapped-token-keys.md): a secret of their own.
 - [Removing groups, and dividing slots by load](shrinking-and-balancing.md): group numbers are never used again.
 - [Catching up from the archive](catching-up-from-the-archive.md)
+- [Abandoned writes](abandoned-writes.md)
 - [When an issuer's removal has ended](issuer-removals.md)
 
 ## JVMs and cold starts

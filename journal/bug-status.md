@@ -6,7 +6,7 @@ These are the reports that came with the control group and format 4. [The bugs' 
 
 | Report | State |
 |---|---|
-| `accept-loss` opens slots empty though the archive has them | Fixed, [for slots](slots-from-the-archive.md) and [for the log](catching-up-from-the-archive.md). A second history [is prevented at a cold start](bugs/record-late-archive-lets-keys-pay-again.md). Merging two is open, and not shown to be impossible where their owners differ. |
+| `accept-loss` opens slots empty though the archive has them | Fixed, [for slots](slots-from-the-archive.md) and [for the log](catching-up-from-the-archive.md). A second history [is prevented at a cold start](bugs/record-late-archive-lets-keys-pay-again.md). Two are never merged; the writes of the one that is given up [are listed](abandoned-writes.md). |
 | A rollback of the whole cluster goes unnoticed | Fixed for all that the archive has. Without a witness [it cannot be](bugs/archive-mark-lags-its-log.md). |
 | Copies from before the first start begin empty | [Impossible](bugs/record-K4-early-copies-on-new-machines.md) without an archive |
 | An old key with spaces answers for the bare key | [Impossible](bugs/store-quoted-key-answers-for-bare-key.md) to tell apart |

@@ -30,11 +30,11 @@ A replica restarts inside its process, so the step is the same under `up`, syste
 ## A group that has gone another way
 
 If no witness was heard in time, both histories have confirmed writes. They cannot both be kept in general: each may have spent the same balance, sold the same last unit, or settled one key in its own way.
-The command then fails, and says how far the archive's history goes; `--give-up` keeps the group's own.
+The command then fails, and says how far the archive's history goes; `--give-up` keeps the group's own. Either way it [lists the archive's writes](abandoned-writes.md).
 
 A cold start [no longer forks](bugs/record-late-archive-lets-keys-pay-again.md). Machines that go back with their memory still can, until their next read of the archive: they see no start, so only a read of the archive before every answer would stop them.
 
-**Open:** that proof does not cover all histories. No merge was built or tried, and these are the cases, from the code:
+That proof does not cover all histories. No merge was built or tried, and these are the cases, from the code:
 
 | The two histories | Can both be kept? |
 |---|---|
@@ -44,7 +44,7 @@ A cold start [no longer forks](bugs/record-late-archive-lets-keys-pay-again.md).
 
 Deciding the lost writes again on top of the group's state is no safe way to it. A lost payment's credit may already have reached its merchant's group, and would be sent again under a new number, so the merchant would be paid twice.
 The two histories have also given the same numbers to different sends and reservations. A merge needs a command that posts one side of a payment with its first time, and so a new format.
-`ArchivedTailTest.expectedToFailHistoriesThatTouchDifferentShoppersAreMerged` shows it.
+So no histories are merged, and the manual states that as a limit.
 
 ## Cost
 

@@ -8,6 +8,9 @@ public interface Arrival {
     /** The most that is kept back from a deadline, so that a timeout still reaches the caller with its ticket. */
     Duration WAY_BACK = Duration.ofMillis(40);
 
+    /** The {@link #ageNanos} of a request that does not say when it began. */
+    long UNDATED = Long.MIN_VALUE;
+
     /** A hash that all the attempts of one request share. */
     long intention();
 
@@ -44,6 +47,11 @@ public interface Arrival {
     String ticket();
 
     long arrivedAt();
+
+    /** How long before {@link #arrivedAt} the caller says that its call {@linkplain Began began}. A wrong clock can make it negative. */
+    default long ageNanos() {
+        return UNDATED;
+    }
 
     /** When the caller stops waiting for this attempt. */
     Deadline deadline();

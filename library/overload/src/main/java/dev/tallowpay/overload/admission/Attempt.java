@@ -23,6 +23,7 @@ final class Attempt implements Send, WaitQueue.Waiter {
     final Job job;
     final Arrival arrival;
     final AttemptKind kind;
+    final Dates.Finding date;
     final Population population;
     final Path path;
     final long takenAt;
@@ -38,11 +39,12 @@ final class Attempt implements Send, WaitQueue.Waiter {
     /** Whether a service has refused it while its path was open, so that the trouble may be its own. */
     boolean bounced;
 
-    Attempt(Job job, AttemptKind kind, Scheduler scheduler, long now) {
+    Attempt(Job job, AttemptKind kind, Dates.Finding date, Scheduler scheduler, long now) {
         this.takenAt = now;
         this.job = job;
         this.arrival = job.arrival();
         this.kind = kind;
+        this.date = date;
         this.scheduler = scheduler;
         this.traffic = scheduler.traffic;
         this.population = traffic.populationOf(arrival);
@@ -84,7 +86,7 @@ final class Attempt implements Send, WaitQueue.Waiter {
     boolean needsToken() {
         return kind == AttemptKind.REPEAT
                 ? population.capped() || traffic.reads().many()
-                : kind == AttemptKind.FIRST && population.capped();
+                : kind == AttemptKind.FIRST && population.capped() && date != Dates.Finding.NEW;
     }
 
     /** The kind whose wait it may have. A close of a key in doubt finds room where other closes have filled theirs. */

@@ -74,6 +74,9 @@ final class Backlog {
         if (ahead.queue.size() == 0 || attempt.arrival.endsDoubt() || path.down(now)) {
             return false;
         }
+        if (attempt.date.proves() && ahead.mereGuess) {
+            return false;
+        }
         Offer offer = offer(attempt, attempt.kind == AttemptKind.LATE || !ahead.equals(path));
         // One who is about to expire goes before a newcomer, who can still be refused in time.
         if (offer == Offer.CANNOT_WAIT && !(attempt.kind == AttemptKind.FIRST && ahead.queue.urgent())) {
@@ -86,8 +89,8 @@ final class Backlog {
     }
 
     /** Gives the send of a first attempt that it took to whoever has waited longest. The ceiling may hold back so many. */
-    void payForOldest(Path path, Population population, double mostHeldBack, long now) {
-        if (population.capped()) {
+    void payForOldest(Path path, boolean needsToken, double mostHeldBack, long now) {
+        if (needsToken) {
             path.prepaid = (int) Math.min(path.prepaid + 1, mostHeldBack / occupied.size() + 1);
             path.blocked = false;
         } else {
@@ -109,6 +112,11 @@ final class Backlog {
         Offer offer = attempt.path.queue.offer(attempt, traffic.usualRate() / paths.size(), heldUp);
         if (offer == Offer.WAITS) {
             attempt.job.queued();
+            if (attempt.path.queue.size() == 1) {
+                attempt.path.mereGuess = attempt.needsToken()
+                        && attempt.arrival.ageNanos() == Arrival.UNDATED
+                        && !attempt.path.queue.closed();
+            }
             enlist(attempt.path);
         }
         return offer;

@@ -19,12 +19,20 @@ final class Ceiling {
     /** Where no server has any demand, each keeps its usual part. */
     private static final double USUAL_WEIGHT = 0.05;
 
+    /** For each population, the proven first attempts that have come faster than their usual part of the tokens. */
+    private final double[] bunch = new double[2];
+
+    private final long[] provenAt;
     private final Population marked;
     private final Population unmarked;
     private final RefusedReads reads;
     private double part;
     private double reportedDemand;
     private double tokens;
+
+    /** Tokens that proven first attempts have taken before they were there. If negative, those that they have brought. */
+    private double advanced;
+
     private long filledAt;
 
     Ceiling(Population marked, Population unmarked, RefusedReads reads, long now) {
@@ -32,6 +40,7 @@ final class Ceiling {
         this.marked = marked;
         this.unmarked = unmarked;
         this.filledAt = now;
+        this.provenAt = new long[] {now, now};
     }
 
     boolean on() {
@@ -60,6 +69,7 @@ final class Ceiling {
         part = usual == 0 ? 0 : (weight * reportedDemand + ownUsual) / (weight * (reportedDemand + others) + usual);
         reportedDemand = demand;
         tokens = counting() ? tokens : 0;
+        advanced = on() ? advanced : 0;
     }
 
     /**
@@ -73,9 +83,39 @@ final class Ceiling {
             return true;
         }
         double perNano = rate(earned, taken) / 1e9;
-        tokens = Math.min(1 + perNano * DEPTH_NANOS, tokens + perNano * (now - filledAt));
+        tokens += perNano * (now - filledAt);
+        double repaid = Math.max(0, Math.min(tokens, advanced));
+        advanced -= repaid;
+        tokens = Math.min(1 + perNano * DEPTH_NANOS, tokens - repaid);
         filledAt = now;
-        return tokens >= 1 - overdraft;
+        return tokens - Math.min(0, advanced) >= 1 - overdraft;
+    }
+
+    /**
+     * Counts a first attempt that its date proves new. Those that come faster than usual bring their own tokens, and the spare
+     * that they earn. So the ceiling rises with them, and leaves the other callers what it did.
+     *
+     * @param goesAtOnce whether it takes its token in advance
+     */
+    void prove(Population population, boolean goesAtOnce, long now, double earned, double taken) {
+        hasToken(now, earned, taken, 0);
+        int at = population.index % 2;
+        double usual = datedPart(population) * rateOf(population, earned, taken);
+        double ahead = 1 + Math.max(0, bunch[at] - usual * (now - provenAt[at]) / 1e9);
+        bunch[at] = Math.min(ahead, slack(population));
+        provenAt[at] = now;
+        double brought = Math.min(1, ahead - bunch[at]) * (1 + Math.max(0, Math.min(earned, share()) - taken));
+        advanced += (goesAtOnce ? 1 : 0) - brought;
+        advanced = Math.max(-Fleet.LEAST_MISSING, Math.min(slack(marked) + slack(unmarked), advanced));
+    }
+
+    private double datedPart(Population population) {
+        return Math.max(part, population.part()) * population.dates.datedShare();
+    }
+
+    /** How many proven ones may come at once and raise nothing. When a link heals, the last that it held still look fresh. */
+    double slack(Population population) {
+        return datedPart(population) * population.baseline() * population.dates.blindSeconds() + Fleet.LEAST_MISSING;
     }
 
     /** This server's tokens a second. */
@@ -90,7 +130,9 @@ final class Ceiling {
 
     /** A negative number gives back. */
     void take(int count) {
-        tokens -= counting() ? count : 0;
+        double own = Math.max(0, Math.min(-advanced, count));
+        advanced += own;
+        tokens -= counting() ? count - own : 0;
     }
 
     private double rateOf(Population population, double earned, double taken) {

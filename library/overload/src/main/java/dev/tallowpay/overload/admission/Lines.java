@@ -82,7 +82,7 @@ final class Lines {
         boolean marked = first.arrival.number() > 0;
         Overflow overflow = marked ? ofMarked : ofUnmarked;
         double room = cutBy(overflow, repeat ? roomAt(spare.repeatsPerSecond()) - 2 : heldRoom());
-        if (held.size() < room * (marked ? MARKED_ROOM : 1)) {
+        if (held.size() < room * (marked ? MARKED_ROOM : 1) + 2 * spare.provenRoom(first)) {
             tookIn(first);
             return outlastsHeld(first, now) && held.add(first);
         }

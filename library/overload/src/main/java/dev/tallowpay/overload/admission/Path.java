@@ -25,6 +25,9 @@ final class Path {
     /** Whether it refused the last that left its queue, and so is not tried again until something changes. */
     boolean blocked;
 
+    /** Whether its queue is only of those whom the ceiling held back, beginning with one who had no date. */
+    boolean mereGuess;
+
     private boolean closed;
     private long closedSince;
     private long closedAt;
@@ -37,6 +40,7 @@ final class Path {
         closedSince = closed && now - closedAt < LONG_FAULT_NANOS ? closedSince : now;
         closedAt = now;
         closed = true;
+        mereGuess = false;
         queue.pathClosed();
     }
 

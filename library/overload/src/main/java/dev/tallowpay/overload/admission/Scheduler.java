@@ -34,8 +34,7 @@ final class Scheduler {
     }
 
     void submit(Job job, AttemptKind kind, long now) {
-        var attempt = new Attempt(job, kind, this, now);
-        count(attempt.arrival, kind, now);
+        var attempt = new Attempt(job, kind, count(job.arrival(), kind, now), this, now);
         if (attempt.deadline().expiredAt(now)) {
             attempt.refuse(Reason.EXPIRED);
         } else if (kind.booked() && traffic.bookings().returnsFree(attempt.arrival)) {
@@ -44,7 +43,7 @@ final class Scheduler {
             sendOrRefuse(attempt, now);
         } else if (backlog.takes(attempt, now)) {
             if (kind == AttemptKind.FIRST) {
-                backlog.payForOldest(backlog.aheadOf(attempt), attempt.population, lines.heldRoom(), now);
+                backlog.payForOldest(backlog.aheadOf(attempt), attempt.needsToken(), lines.heldRoom(), now);
             }
         } else if (kind == AttemptKind.FIRST || kind == AttemptKind.REPEAT) {
             admitFirst(attempt, now);
@@ -66,12 +65,18 @@ final class Scheduler {
         return hint;
     }
 
-    private void count(Arrival arrival, AttemptKind kind, long now) {
+    private Dates.Finding count(Arrival arrival, AttemptKind kind, long now) {
         Population population = traffic.populationOf(arrival);
+        if (kind != AttemptKind.FIRST || hasWaiting()) {
+            traffic.marked().dates.contend(now);
+            traffic.unmarked().dates.contend(now);
+        }
         if (kind == AttemptKind.FIRST) {
-            population.count(Stat.FIRST, 1);
-            spare.earn(population, hasWaiting(), now - arrival.arrivedAt(), now);
-        } else if (kind == AttemptKind.LATE) {
+            Dates.Finding date = population.countFirst(arrival, now);
+            spare.earn(population, date, hasWaiting(), now - arrival.arrivedAt(), now);
+            return date;
+        }
+        if (kind == AttemptKind.LATE) {
             population.count(Stat.LATE, 1);
             spare.notIdle();
         } else if (kind == AttemptKind.REPEAT) {
@@ -79,10 +84,11 @@ final class Scheduler {
         } else if (kind.booked()) {
             population.count(Stat.BOOKED, 1);
         }
+        return Dates.Finding.NONE;
     }
 
     private void sendOrRefuse(Attempt attempt, long now) {
-        Payment payment = spare.payAtOnce(attempt.kind, attempt.population, now);
+        Payment payment = spare.payAtOnce(attempt, now);
         if (payment == Payment.NONE) {
             attempt.refuse(attempt.path.closed(now) ? Reason.STALLED : Reason.RETRY_BUDGET);
         } else {

@@ -150,15 +150,23 @@ final class SpareAccount {
      *
      * @param wanted whether somebody waits for credit
      */
-    void earn(Population population, boolean wanted, long waitedNanos, long now) {
+    void earn(Population population, Dates.Finding date, boolean wanted, long waitedNanos, long now) {
         idleTicks = 0;
         ticksSinceTrial = 0;
         // The ceiling spreads a bunch that lay unread, so it does not land at once.
-        countOverdue(population.capped() ? 0 : waitedNanos, now);
+        countOverdue(population.capped() && date != Dates.Finding.NEW ? 0 : waitedNanos, now);
+        if (date.proves() && population.capped()) {
+            ceiling.prove(population, date == Dates.Finding.NEW, now, EARNED * share, taken());
+        }
         forSlots += Math.max(0, EARNED * share - taken());
         if (credit() < (wanted ? 1 : 0)) {
             credit += Math.max(0, shareOf(population) - taken());
         }
+    }
+
+    /** How many more may wait for the ceiling, if its date proves it new. */
+    double provenRoom(Attempt first) {
+        return first.date.proves() ? ceiling.slack(first.population) : 0;
     }
 
     /** A backlog that is being read earns nothing, but the traffic has not stopped. */
@@ -238,12 +246,13 @@ final class SpareAccount {
     }
 
     /** Pays for an attempt that cannot wait. In place of a line, a small overdraft absorbs chance. */
-    Payment payAtOnce(AttemptKind kind, Population population, long now) {
-        if (kind == AttemptKind.FIRST && !population.capped()) {
+    Payment payAtOnce(Attempt attempt, long now) {
+        AttemptKind kind = attempt.kind;
+        if (kind == AttemptKind.FIRST && !attempt.needsToken()) {
             return Payment.FIRST_ATTEMPT;
         }
         double overdraft = kind.part() * Math.max(1, OVERDRAFT / fleet.servers());
-        if (!hasToken(now, overdraft)) {
+        if (!hasToken(now, overdraft + provenRoom(attempt))) {
             return Payment.NONE;
         }
         if (kind == AttemptKind.FIRST || kind == AttemptKind.REPEAT) {

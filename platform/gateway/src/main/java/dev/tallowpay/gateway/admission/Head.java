@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrivedAt the earliest moment at which all of the request could have reached this machine
  * @param tokenKey see {@link CallContext#tokenKey}
  * @param holder gives the shard that has the caller's slot just now
+ * @param ageNanos see {@link Arrival#ageNanos}
  */
 public record Head(
         Flow flow,
@@ -30,7 +31,8 @@ public record Head(
         long patienceNanos,
         @Nullable String ticket,
         int tokenKey,
-        IntSupplier holder)
+        IntSupplier holder,
+        long ageNanos)
         implements Arrival {
     /** For a caller whom no token key has admitted. */
     public Head(
@@ -58,7 +60,26 @@ public record Head(
                 patienceNanos,
                 ticket,
                 CallContext.NO_TOKEN_KEY,
-                () -> shard);
+                () -> shard,
+                UNDATED);
+    }
+
+    public Head withAge(long nanos) {
+        return new Head(
+                flow,
+                shard,
+                intention,
+                keyed,
+                endsDoubt,
+                caller,
+                arrivedAt,
+                deadline,
+                number,
+                patienceNanos,
+                ticket,
+                tokenKey,
+                holder,
+                nanos);
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.gateway.oidc.ProviderTokens;
+import dev.tallowpay.overload.Began;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.StaleWorkFilter;
@@ -205,6 +206,7 @@ public final class Api implements RequestHandler {
         Route route = opened.target().route();
         Inbound request = opened.inbound();
         exchange.caller = route.flow == Flow.ACCOUNT ? opened.subject() : "";
+        exchange.tellsClock = Began.needsClock(opened.head());
         if (edge.turnAway(opened.head(), exchange)) {
             return;
         }
@@ -314,7 +316,8 @@ public final class Api implements RequestHandler {
 
         void proceed(Check token) throws BadRequest {
             switch (token) {
-                case Valid valid -> submit(attempts.open(request, target, valid, deadline, number), exchange);
+                case Valid valid ->
+                    submit(attempts.open(request, target, valid, deadline, number, clock.nanos()), exchange);
                 case Delayed delayed -> proceed(delayed.valid());
                 case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
                 case Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
@@ -331,7 +334,13 @@ public final class Api implements RequestHandler {
             try {
                 return subject == null
                         ? null
-                        : attempts.open(request, target, new Valid(subject, CallContext.NO_TOKEN_KEY), deadline, number)
+                        : attempts.open(
+                                        request,
+                                        target,
+                                        new Valid(subject, CallContext.NO_TOKEN_KEY),
+                                        deadline,
+                                        number,
+                                        clock.nanos())
                                 .head();
             } catch (BadRequest _) {
                 return null;
@@ -355,6 +364,7 @@ public final class Api implements RequestHandler {
 
         Crowds.@Nullable Crowd crowd;
         boolean stale;
+        boolean tellsClock;
 
         Exchange(Inbound request, @Nullable Route route, Consumer<Outbound> respond) {
             this.effect = Effect.of(request, route);
@@ -397,6 +407,9 @@ public final class Api implements RequestHandler {
 
         private void send(Outbound answer) {
             cors.share(answer, origin);
+            if (tellsClock) {
+                answer.with(Header.NOW_MS, Long.toString(System.currentTimeMillis()));
+            }
             respond.accept(answer.with(
                     Header.REQUEST_ID, requestId != null ? requestId : AttemptHeaders.newRequestId(random)));
         }

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import dev.tallowpay.domain.Limits;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.overload.Began;
 import dev.tallowpay.rpc.Trace;
 import io.netty.util.AsciiString;
 import java.util.Base64;
@@ -86,6 +87,11 @@ final class AttemptHeaders {
             throw invalid(Header.SPENT_SECONDS, "seconds with three decimals, such as 0.250");
         }
         return Math.min(TimeUnit.SECONDS.toMillis(seconds), MAX_PATIENCE_MILLIS) + millis;
+    }
+
+    /** When the call began, or {@link Began#UNSTATED}. */
+    static long beganMillis(Inbound request, @Nullable String key) throws BadRequest {
+        return request.header(Header.BEGAN_MS) == null ? Began.inKey(key) : number(request, Header.BEGAN_MS, 0);
     }
 
     static int attemptNumber(Inbound request) throws BadRequest {

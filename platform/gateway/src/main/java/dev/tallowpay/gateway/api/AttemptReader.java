@@ -10,6 +10,7 @@ import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.overload.Began;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
@@ -42,7 +43,8 @@ final class AttemptReader {
             Head head) {}
 
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
-    Opened open(Inbound inbound, Target target, Valid token, Deadline deadline, int number) throws BadRequest {
+    Opened open(Inbound inbound, Target target, Valid token, Deadline deadline, int number, long now)
+            throws BadRequest {
         String subject = token.subject();
         Route route = target.route();
         Party party = requireNonNull(Party.of(subject));
@@ -68,7 +70,8 @@ final class AttemptReader {
                 AttemptHeaders.patienceNanos(inbound),
                 AttemptHeaders.ticket(inbound),
                 token.keyVersion(),
-                holder);
+                holder,
+                Began.ageNanos(AttemptHeaders.beganMillis(inbound, key), now - inbound.readyAt()));
         return new Opened(inbound, target, subject, key, head);
     }
 

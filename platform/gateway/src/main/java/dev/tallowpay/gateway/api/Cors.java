@@ -28,6 +28,7 @@ public final class Cors {
             Header.TRACEPARENT,
             Header.ATTEMPT,
             Header.PATIENCE_MS,
+            Header.BEGAN_MS,
             Header.RETRY_TICKET,
             "*"));
 
@@ -36,6 +37,7 @@ public final class Cors {
             Header.REPLAYED,
             Header.RETRY_AFTER,
             Header.RETRY_AFTER_MS,
+            Header.NOW_MS,
             Header.RETRY_TICKET,
             Header.REQUEST_ID,
             Header.WWW_AUTHENTICATE,

@@ -80,6 +80,7 @@ final class PaddedKey {
                 write.patienceNanos(),
                 write.ticket(),
                 write.tokenKey(),
-                write.holder());
+                write.holder(),
+                write.ageNanos());
     }
 }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /**
  * Prints a line for each of many {@link SimulatedDrill}s, so that designs can be compared on the same seeds. The arguments
  * are {@code PACED} or {@code CAPACITY}, {@code single}, {@code storm}, {@code row}, {@code silence} or {@code hiccups}, the first seed, the last, and optionally a pattern for the plans.
+ * The property {@code dating} names a {@link Dating}.
  */
 final class DesignComparison {
     static final List<List<Manner>> CROWDS = List.of(
@@ -130,13 +131,17 @@ final class DesignComparison {
     public static void main(String[] args) {
         record Run(Plan plan, long seed) {}
         CatchUp catchUp = CatchUp.valueOf(args[0]);
+        Dating dating = Dating.valueOf(System.getProperty("dating", "NOBODY"));
         LongStream.rangeClosed(Long.parseLong(args[2]), Long.parseLong(args[3]))
                 .boxed()
                 .flatMap(seed -> plans(args[1], seed).stream().map(plan -> new Run(plan, seed)))
                 .filter(run -> args.length < 5 || run.plan.toString().matches(args[4]))
                 .toList()
                 .parallelStream()
-                .map(run -> run.seed + "\t" + run.plan + "\t" + new SimulatedDrill(run.plan, catchUp, run.seed).run())
+                .map(run -> run.seed + "\t" + run.plan + "\t"
+                        + new SimulatedDrill(run.plan, catchUp, run.seed)
+                                .dated(dating)
+                                .run())
                 .forEachOrdered(System.out::println);
     }
 }

@@ -17,6 +17,7 @@ import dev.tallowpay.rpc.Trace;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,13 +75,21 @@ final class SimulatedDrill {
     private final EdgeBench bench;
     private final Backend backend;
     private final Scorecard score;
+    private Dating dating = Dating.NOBODY;
+    private double linkShare = 1;
+    private DoubleUnaryOperator shape = _ -> 1;
 
     SimulatedDrill(Plan plan, CatchUp catchUp, long seed) {
+        this(plan, catchUp, seed, Math.max(1000, plan.perSecond) / 0.7);
+    }
+
+    /** @param capacity the calls a second that the backend can carry */
+    SimulatedDrill(Plan plan, CatchUp catchUp, long seed, double capacity) {
         this.plan = plan;
         arrivals = new SplittableRandom(seed);
         random = arrivals.split();
         bench = new EdgeBench(plan.gateways, SHARDS, catchUp);
-        backend = new Backend(bench, SHARDS, Math.max(1000, plan.perSecond) / 0.7);
+        backend = new Backend(bench, SHARDS, capacity);
         backend.timesLandings = true;
         score = new Scorecard(
                 plan.mishaps.stream().mapToLong(Mishap::from).min().orElseThrow(),
@@ -88,6 +97,23 @@ final class SimulatedDrill {
                         .mapToLong(each -> each.to(each.gateways() - 1))
                         .max()
                         .orElseThrow());
+    }
+
+    SimulatedDrill dated(Dating how) {
+        dating = how;
+        return this;
+    }
+
+    /** Faults of the link hit only this share of the callers. */
+    SimulatedDrill onLinkOf(double share) {
+        linkShare = share;
+        return this;
+    }
+
+    /** Multiplies the rate, by the second. */
+    SimulatedDrill shaped(DoubleUnaryOperator factor) {
+        shape = factor;
+        return this;
     }
 
     Scorecard.Result run() {
@@ -136,7 +162,9 @@ final class SimulatedDrill {
 
     private void arrive() {
         long now = bench.nanos();
-        double rate = plan.perSecond * (active(Kind.OVERLOAD, 0, now) == null ? 1 : 3);
+        double rate = plan.perSecond
+                * (active(Kind.OVERLOAD, 0, now) == null ? 1 : 3)
+                * shape.applyAsDouble((double) now / SECOND);
         bench.at(now + (long) (arrivals.nextExponential() * SECOND / rate), () -> {
             new Caller(plan.manners.get(arrivals.nextInt(plan.manners.size()))).send();
             arrive();
@@ -170,8 +198,11 @@ final class SimulatedDrill {
     }
 
     /** When a packet that is sent now, either way, has crossed the callers' link. TCP doubles its wait after each loss. */
-    private long crossed(int gateway) {
+    private long crossed(int gateway, Caller caller) {
         long now = bench.nanos();
+        if (!caller.onFaultyLink()) {
+            return now;
+        }
         Mishap hold = active(Kind.HOLD, gateway, now);
         Mishap delay = active(Kind.DELAY, gateway, now);
         if (hold != null) {
@@ -210,6 +241,10 @@ final class SimulatedDrill {
             intention = new Intention(true, plan.gateways, arrivals.nextInt(plan.gateways), began, budget, PATIENCE);
             metFault = suffers(0, _ -> true);
             score.began(began, manner.ours(), metFault);
+        }
+
+        boolean onFaultyLink() {
+            return Math.floorMod(key >> 24, 1000) < 1000 * linkShare;
         }
 
         void send() {
@@ -316,28 +351,29 @@ final class SimulatedDrill {
                     // A gateway that stops gracefully answers what it has taken, for as long as it lives.
                     long closesAt = mishap.kind() == Kind.STOP ? mishap.to(gateway) - SECOND / 2 : mishap.from();
                     bench.at(closesAt, () -> end(() -> caller.lost(sentAt, true)));
-                } else if (exposed && !mishap.kind().behindGateways()) {
+                } else if (exposed && !mishap.kind().behindGateways() && caller.onFaultyLink()) {
                     bench.at(timeoutAt, () -> end(() -> caller.lost(sentAt, false)));
                 }
             }
-            at(crossed(gateway), this::deliver);
+            at(crossed(gateway, caller), this::deliver);
         }
 
         private void deliver() {
             long now = bench.nanos();
             long key = caller.key;
             var head = new Head(
-                    plan.flows.get(Math.floorMod(key >> 16, plan.flows.size())),
-                    Math.floorMod(key, SHARDS),
-                    key,
-                    true,
-                    false,
-                    Long.rotateLeft(key, 32),
-                    now,
-                    new Deadline(now + budget),
-                    number,
-                    patience,
-                    ticket);
+                            plan.flows.get(Math.floorMod(key >> 16, plan.flows.size())),
+                            Math.floorMod(key, SHARDS),
+                            key,
+                            true,
+                            false,
+                            Long.rotateLeft(key, 32),
+                            now,
+                            new Deadline(now + budget),
+                            number,
+                            patience,
+                            ticket)
+                    .withAge(dating.ageNanos(key, caller.began, now));
             Mishap freeze = active(Kind.FREEZE, gateway, now);
             long readAt = freeze == null ? now : freeze.to(gateway);
             Consumer<Verdict> done = verdict -> reply(verdict, readAt);
@@ -363,7 +399,7 @@ final class SimulatedDrill {
                 }
                 score.refused(now, now - readAt - frozen);
             }
-            at(crossed(gateway), () -> end(() -> caller.heard(verdict)));
+            at(crossed(gateway, caller), () -> end(() -> caller.heard(verdict)));
         }
 
         private void end(Runnable how) {

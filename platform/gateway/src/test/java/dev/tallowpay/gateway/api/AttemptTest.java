@@ -14,16 +14,19 @@ import dev.tallowpay.gateway.kit.HeldEdge;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.store.api.v4.Decline;
 import java.time.Duration;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** From a request to the attempt that the edge sees, and from its verdict to the answer. */
 class AttemptTest {
@@ -81,6 +84,43 @@ class AttemptTest {
         assertThat(attempt.head().ticket()).isEqualTo("t");
         assertThat(attempt.head().deadline().remainingNanos(attempt.head().arrivedAt()))
                 .isEqualTo(2_000_000_000L);
+    }
+
+    @Test
+    void readsTheDateFromItsHeaderOrElseFromTheKey() throws Exception {
+        long hourAgo = System.currentTimeMillis() - 3_600_000;
+        String key = new UUID(hourAgo << 16 | 0x7abc, Long.MIN_VALUE).toString();
+        Call stated = Call.checkout(key).set("began-ms", Long.toString(hourAgo + 7_200_000));
+
+        assertThat(attemptOf(Call.checkout(key)).head().ageNanos() / 1e9).isBetween(3_500.0, 3_700.0);
+        assertThat(attemptOf(stated).head().ageNanos() / 1e9).isBetween(-3_700.0, -3_500.0);
+        assertThat(attemptOf(Call.checkout(UUID.randomUUID().toString())).head().ageNanos())
+                .isEqualTo(Arrival.UNDATED);
+    }
+
+    @Test
+    void tellsItsClockToACallerWhoseDateIsOff() throws Exception {
+        var refused = new Verdict(new Reply.Refused(Cause.OVERLOADED), 1, null);
+        long before = System.currentTimeMillis();
+
+        assertThat(answerTo(Call.checkout("k").set("began-ms", "5"), refused)
+                        .headers()
+                        .get("now-ms"))
+                .asLong()
+                .isBetween(before, System.currentTimeMillis());
+        assertThat(answerTo(Call.checkout("k"), refused).headers()).doesNotContainKey("now-ms");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "1799545000.123", "now"})
+    void refusesAMalformedDate(String date) throws Exception {
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.send(Call.checkout("k").set("began-ms", date));
+            Answer answer = wire.read();
+
+            assertThat(answer.status()).isEqualTo(400);
+            assertThat(answer.body()).contains("Began-Ms must be a whole number");
+        }
     }
 
     @Test

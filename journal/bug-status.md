@@ -109,7 +109,7 @@ A model-run review listed these. Rows above are not repeated. "Not tried" means 
 | Over 256 idle connections at an admin port | [Fixed](bugs/admin-idle-connections-block-probes.md) |
 | A silent connection under `GrpcGuard.channel` | [Fixed](bugs/clients-grpc-keeps-silent-connection.md) |
 | gRPC streams under faults | [Open](bugs/clients-grpc-streams-pass-the-bound.md) |
-| A browser's own resend | [Fixed](bugs/clients-browser-resend-refused-but-paid.md) for 429, 503 and 504, and open for other 4xx |
+| A browser's own resend | [Fixed](bugs/clients-browser-resend-refused-but-paid.md), at first only for 429, 503 and 504 |
 | Floods of bad tokens | [Open](bugs/sign-in-flood-crowds-out-new-tokens.md) |
 | Bursts of top-ups end `unknown`; an empty cache of tokens slows recovery; settlement calls pass 1.2x; closes after a kill of all nodes; a browser and the SKUs `.` and `..`; three `--retire` with one backup folder | **Not tried** |
 | Kills while a shard is founded; digests after keys expire; a ledger that is cut off from an operator's leader; a link rotation under faults; a slow backup during a move; messages that blame the wrong party; a host name with an underscore; a key set behind a private trust store | **Not tried** |

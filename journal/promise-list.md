@@ -94,18 +94,18 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - A5 Lists are oldest first unless asked otherwise, with 1 to 500 items. Sequences have no gap. A cursor past the end gets 400. [api]
 - A6 Deadlines, `Spent-Seconds`, request ids and `traceparent` work as tabled. `request_id` names the deciding attempt. [api]
 - A7 The tabled limits of sizes, streams and idle times hold. [api]
-- A8 Callers who pipeline or half-close get every answer, as do those whom a stopping gateway has begun to read. HTTP/2 passes strict h2spec. [api], [CHANGELOG]
+- A8 Callers who pipeline or half-close get every answer, and keep their place in a stall, as do those whom a stopping gateway has begun to read. HTTP/2 passes strict h2spec. [api], [CHANGELOG]
 - A9 `ops/nginx.conf` loses no checkout as gateways stop or die, passes ten dead machines, keeps deadlines, and calls a resent refusal `unknown`. [deployment]
 
 ## Sign-in and security
 
-- I1 Own tokens are HS256, with `exp`, `nbf` and `aud` checked. Callers see and spend only their own. [api]
+- I1 Own tokens are HS256, with `exp`, `nbf` and `aud` checked. Callers see and spend only their own. No read is answered after its token's `exp`. [api]
 - I2 A provider's token that misses any listed condition gets 401 with the reason. No claim changes its role. [sign-in]
 - I3 Its account id follows from issuer and `sub` by a fixed rule. `account_namespace` keeps it over a move. [sign-in]
 - I4 Keys are fetched at the start, every 30 s and for a new `kid`, at a bounded rate, by https and without redirects. A removed key then fails, cached or not. [sign-in]
 - I5 Known keys outlast a provider's outage and a restart. Since a withdrawn key must end too, the manual now limits that to an hour. What cannot be checked gets 503 or 504, never 401. [sign-in]
 - I6 Bad tokens hold up no own or cached ones. [sign-in]
-- I7 Listed origins can read every answer. Others get no CORS headers. [sign-in]
+- I7 Listed origins can read every answer. Others get no CORS headers. A page is never told `refused` where a copy that its browser resent may have paid. [sign-in]
 - I8 Nodes use loopback or else TLS, links prove `link.key`, and files are private. The link key alone gives no token key. [deployment]
 - I9 No node starts with an expired or mismatched certificate, and warnings come 14 days ahead. Renewed files are in use within 5 s. [deployment], [operations]
 - I10 Old tokens work until `--retire`. Then the store refuses them through any gateway. Earlier, a gateway with another key exits with 2. [operations], [deployment]

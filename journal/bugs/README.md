@@ -359,6 +359,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Conditional writes were carried out](edge-conditional-writes.md)
 - [A full outbox was called a stall](edge-full-outbox-called-stall.md)
 - [A caller who half-closed lost its answers](edge-half-close-loses-answers.md)
+- [A caller who half-closed was told that its deadline had passed](record-half-closed-caller-cannot-wait.md)
+- [An expired token was sent later events](shop-expired-token-reads-new-events.md)
 - [An oversized body ended unknown on Java 17](edge-large-body-hangs-java-17.md)
 - [Window updates were ignored after oversized headers](edge-large-headers-strand-other-answers.md)
 - [A healthy, lightly used cluster refused a quarter of bursty checkouts](edge-light-bursts-are-held.md)

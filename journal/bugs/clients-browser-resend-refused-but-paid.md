@@ -12,6 +12,5 @@
 
 **Cost.** A page must close a key to learn that an overload left it unpaid. Its writes get 503 `overloaded` in place of 429, and the HTTP metrics count them so.
 
-**What remains,** by reading. A 4xx can depend on the moment too: the token expires between the copies, or a price changes. Those stay `refused`.
-`unknown` tells a page to send the same request again, so every expired token or unknown product would become a loop, to mend a case that needs a broken connection in the same seconds.
-`a4xxThatAnEarlierCopyMayHaveEscapedIsStillRefused` is expected to fail.
+**The 4xx.** A 4xx can depend on the moment too: the token expires between the copies, its key or role changes, a price changes, or the second body comes too slowly. At first those stayed `refused`, for fear that `unknown` would send every page with an expired token into a loop.
+They are now `unknown` too, with their own status and no `Retry-After`, and pages send again only on that header. `BrowserResendTest` sends both copies, and the JavaScript client's tests have Chromium itself resend a paid checkout whose token has expired.

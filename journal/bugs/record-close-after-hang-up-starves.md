@@ -10,7 +10,7 @@
 
 **Test.** `ClosingTest.aCallerWhoHungUpOnAWaitingWriteIsInDoubt`, whose cases all failed before, and [the script](../../harness/finds/record-close-after-hang-up-starves/run). `theBoundHoldsWhenEverybodyHangsUp` checks the bound in a crowd of such closes.
 
-**Cost.** These closes share the room of the other doubts. If a whole stall's callers hang up and close, the spare cannot serve them all in 15 s, and other doubts wait among them. A caller that only ends its half of the connection counts as having hung up.
+**Cost.** These closes share the room of the other doubts. If a whole stall's callers hang up and close, the spare cannot serve them all in 15 s, and other doubts wait among them.
 
 **Still open.** The test's fourth case passes the bound by a few calls: one gateway, callers who send `Attempt` and close every refused key, and one in twenty who hangs up. It is kept as `urgentClosesAmongBookedOnesJustPassTheBound`, expected to fail. Over six seeds:
 

@@ -137,7 +137,7 @@ class OverHttp2Test {
                     .sendAsync();
             Attempt attempt = held.next().attempt();
             var cancelled = new CountDownLatch(1);
-            gateway.loop().execute(() -> attempt.cancellation().onCancel(cancelled::countDown));
+            gateway.loop().execute(() -> attempt.cancellation().onInputEnd(cancelled::countDown));
             payment.cancel(true);
 
             assertThat(cancelled.await(20, TimeUnit.SECONDS)).isTrue();

@@ -48,11 +48,15 @@ final class Answers {
     private final Map<Problem, byte[]> refusedBodies = new EnumMap<>(Problem.class);
     private final Map<Problem, byte[]> unknownBodies = new EnumMap<>(Problem.class);
 
-    Outbound to(BadRequest bad, boolean write) {
-        return problem(bad.problem, bad.detail, _ -> {})
-                .with(Header.OUTCOME, write ? REFUSED : null)
-                .with(Header.WWW_AUTHENTICATE, bad.problem.status == 401 ? "Bearer" : null)
-                .with(Header.ACCEPT_ENCODING, bad.problem == Problem.ENCODED_BODY ? "identity" : null);
+    Outbound to(BadRequest bad, Effect effect) {
+        return faulted(bad.problem, bad.detail, effect, _ -> {});
+    }
+
+    /** In place of an answer that would show an account to a token which has expired since the request came. */
+    Outbound withheld(Effect effect) {
+        String detail = "the token expired while the request waited; send it again with a new one";
+        return to(Problem.EXPIRED_TOKEN.because(detail), Effect.READ)
+                .with(Header.OUTCOME, effect.writes() ? UNKNOWN : null);
     }
 
     Outbound to(Verdict verdict, String caller, Effect effect) {
@@ -94,9 +98,7 @@ final class Answers {
         try {
             Response response = answer.as(Response.parser());
             if (response.hasRejection()) {
-                Outbound rejected = rejected(response.getRejection(), verdict, effect);
-                boolean unlabelled = effect.writes() && rejected.header(Header.OUTCOME) == null;
-                return unlabelled ? rejected.with(Header.OUTCOME, REFUSED) : rejected;
+                return rejected(response.getRejection(), verdict, effect);
             }
             if (response.hasAwaited()) {
                 throw new IllegalArgumentException("the edge has not waited for the credit");
@@ -146,32 +148,47 @@ final class Answers {
     private Outbound rejected(Rejection rejection, Verdict verdict, Effect effect) {
         return switch (rejection.getReason()) {
             case KEY_REUSED ->
-                problem(Problem.KEY_REUSED, "this key belongs to a request that asked for something else", _ -> {});
+                to(Problem.KEY_REUSED.because("this key belongs to a request that asked for something else"), effect);
             case UNKNOWN_PRODUCT ->
-                problem(
+                faulted(
                         Problem.UNKNOWN_PRODUCT,
                         "the merchant has set no price for the sku " + rejection.getSubject(),
+                        effect,
                         json -> json.member("sku", rejection.getSubject()));
             case TOTAL_TOO_LARGE ->
-                problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", _ -> {});
-            case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this caller has no order with that id", _ -> {});
+                to(Problem.TOTAL_TOO_LARGE.because("a total may be " + Limits.MAX_AMOUNT + " at most"), effect);
+            case UNKNOWN_ORDER -> to(Problem.UNKNOWN_ORDER.because("this caller has no order with that id"), effect);
             case UNKNOWN_CURSOR ->
-                problem(
-                        Problem.INVALID_FIELD,
-                        "after lies beyond the end of this caller's history, or its event was lost; read again from the start",
-                        _ -> {});
+                to(
+                        Problem.INVALID_FIELD.because(
+                                "after lies beyond the end of this caller's history, or its event was lost; read again from the start"),
+                        effect);
             case ORDER_NOT_SETTLED ->
                 hinted(
                         refused(Problem.ORDER_NOT_SETTLED, effect),
                         Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
                         verdict.ticket());
-            case TOKEN_KEY_RETIRED -> to(Problem.INVALID_TOKEN.because("the token's key has been retired"), false);
+            case TOKEN_KEY_RETIRED -> to(Problem.INVALID_TOKEN.because("the token's key has been retired"), effect);
             case ISSUERS_OUTDATED -> hinted(refused(Problem.UNAVAILABLE, effect), NEW_VIEW_NANOS, null);
             case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, effect), OPERATOR_NANOS, null);
             case PRICES_UNAVAILABLE, ARCHIVE_UNAVAILABLE ->
                 hinted(refused(Problem.UNAVAILABLE, effect), verdict.retryAfterNanos(), verdict.ticket());
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
         };
+    }
+
+    /** A 4xx for a request that did nothing. It has no hint, since the same request would fare no better. */
+    private Outbound faulted(Problem problem, String detail, Effect effect, Consumer<JsonWriter> more) {
+        Outbound answer = effect == Effect.BROWSERS_WRITE && problem.dependsOnTheMoment()
+                ? problem(
+                                problem,
+                                detail
+                                        + "; a copy that the browser sent earlier may take effect, so keep the key or close it",
+                                more)
+                        .with(Header.OUTCOME, UNKNOWN)
+                : problem(problem, detail, more).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
+        return answer.with(Header.WWW_AUTHENTICATE, problem.status == 401 ? "Bearer" : null)
+                .with(Header.ACCEPT_ENCODING, problem == Problem.ENCODED_BODY ? "identity" : null);
     }
 
     private static Problem problemOf(Cause cause) {

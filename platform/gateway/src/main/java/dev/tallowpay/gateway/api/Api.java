@@ -25,6 +25,7 @@ import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.Placement;
 import io.netty.util.AsciiString;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -109,6 +111,11 @@ public final class Api implements RequestHandler {
     }
 
     @Override
+    public void endInput(Cancellation cancellation) {
+        edge.tell(_ -> cancellation.endInput());
+    }
+
+    @Override
     public boolean spares(Inbound request) {
         try {
             Deadline deadline = deadlineOf(request);
@@ -160,7 +167,7 @@ public final class Api implements RequestHandler {
             Route route = target.route();
             if (!route.takes(request)) {
                 BadRequest wrong = Problem.WRONG_METHOD.because(route.template + " takes " + route.allowed());
-                exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.allowed()));
+                exchange.end(answers.to(wrong, exchange.effect.meantAs(!read)).with(Header.ALLOW, route.allowed()));
                 return;
             }
             // A query that was ignored would give an answer to another question.
@@ -174,7 +181,7 @@ public final class Api implements RequestHandler {
             }
         } catch (BadRequest bad) {
             // What may have been meant as a write is told that it was refused.
-            exchange.end(answers.to(bad, !read && exchange.route != Route.QUOTE));
+            exchange.end(answers.to(bad, exchange.effect.meantAs(!read && exchange.route != Route.QUOTE)));
         }
     }
 
@@ -214,7 +221,7 @@ public final class Api implements RequestHandler {
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
         Duration wait = route == Route.LIST_EVENTS ? Paging.longestWait(opened.target()) : Duration.ZERO;
         if (wait.isPositive()) {
-            Deadline until = LongPolls.end(request, wait, opened.head().deadline());
+            Deadline until = LongPolls.end(request, wait, opened.head().deadline(), exchange.tokenEnds());
             edge.submit(attempt, first -> exchange.awaitEvents(attempt, first, until));
         } else if (padded == null) {
             edge.submit(attempt, exchange);
@@ -310,14 +317,16 @@ public final class Api implements RequestHandler {
             try {
                 proceed(token);
             } catch (BadRequest bad) {
-                exchange.end(answers.to(bad, target.route().write()));
+                exchange.end(answers.to(bad, exchange.effect));
             }
         }
 
         void proceed(Check token) throws BadRequest {
             switch (token) {
-                case Valid valid ->
+                case Valid valid -> {
+                    exchange.tokenExpiresAtMillis = valid.expiresAtMillis();
                     submit(attempts.open(request, target, valid, deadline, number, clock.nanos()), exchange);
+                }
                 case Delayed delayed -> proceed(delayed.valid());
                 case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
                 case Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
@@ -337,7 +346,7 @@ public final class Api implements RequestHandler {
                         : attempts.open(
                                         request,
                                         target,
-                                        new Valid(subject, CallContext.NO_TOKEN_KEY),
+                                        new Valid(subject, CallContext.NO_TOKEN_KEY, 0),
                                         deadline,
                                         number,
                                         clock.nanos())
@@ -363,6 +372,7 @@ public final class Api implements RequestHandler {
         String caller = "";
 
         Crowds.@Nullable Crowd crowd;
+        long tokenExpiresAtMillis;
         boolean stale;
         boolean tellsClock;
 
@@ -379,7 +389,25 @@ public final class Api implements RequestHandler {
             if (!stale) {
                 crowds.ended(requireNonNull(route).flow, crowd, verdict);
             }
-            end(answers.to(verdict, caller, effect));
+            end(word(verdict));
+        }
+
+        /** A write that came in time is told its own result, however late. Only a removal's has more than that. */
+        private Outbound word(Verdict verdict) {
+            boolean showsAccount = !effect.writes() || route == Route.REMOVE_FROM_CART;
+            return showsAccount && verdict.reply() instanceof Reply.Answer && tokenLifeMillis() <= 0
+                    ? answers.withheld(effect)
+                    : answers.to(verdict, caller, effect);
+        }
+
+        /** Or the end of the longest wait, if that is sooner. */
+        Deadline tokenEnds() {
+            long millis = Math.min(tokenLifeMillis(), MAX_BUDGET.toMillis());
+            return new Deadline(clock.nanos() + TimeUnit.MILLISECONDS.toNanos(millis));
+        }
+
+        private long tokenLifeMillis() {
+            return tokenExpiresAtMillis - System.currentTimeMillis();
         }
 
         /** The wait is no latency, so the request is timed up to its first page. */
@@ -387,7 +415,7 @@ public final class Api implements RequestHandler {
             long tookNanos = clock.nanos() - startedAt;
             edge.triage().heard(first);
             edge.awaitEvents(attempt, first, until, last -> {
-                Outbound answer = answers.to(last, caller, effect);
+                Outbound answer = word(last);
                 metrics.answered(route, answer.status(), tookNanos);
                 send(answer);
             });

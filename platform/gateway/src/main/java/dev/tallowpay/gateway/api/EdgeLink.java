@@ -142,7 +142,7 @@ public final class EdgeLink {
                     reply -> end.accept(
                             reply.equals(first.reply()) ? first : new Verdict(reply, NO_ROOM_TO_WAIT_NANOS, null)));
             if (reader != null) {
-                attempt.cancellation().onCancel(reader::giveUp);
+                attempt.cancellation().onInputEnd(reader::giveUp);
             }
         });
     }

@@ -23,6 +23,14 @@ enum Effect {
         return request.header(Header.ORIGIN) == null ? WRITE : BROWSERS_WRITE;
     }
 
+    /** For a bad request, whose path need not show what was meant. */
+    Effect meantAs(boolean write) {
+        if (!write) {
+            return READ;
+        }
+        return writes() ? this : WRITE;
+    }
+
     boolean writes() {
         return this != READ;
     }

@@ -10,10 +10,10 @@ import java.time.Duration;
 final class LongPolls {
     private LongPolls() {}
 
-    /** Only a deadline that the caller has named cuts a wait short, and then soon enough for the answer to be in time. */
-    static Deadline end(Inbound request, Duration wait, Deadline deadline) throws BadRequest {
-        var wanted = new Deadline(request.readyAt()
-                + wait.minusMillis(AttemptHeaders.spentMillis(request)).toNanos());
+    /** The token's end cuts a wait short. So does a deadline that the caller has named, soon enough for the answer to be in time. */
+    static Deadline end(Inbound request, Duration wait, Deadline deadline, Deadline tokenEnds) throws BadRequest {
+        Deadline wanted = tokenEnds.earlierOf(new Deadline(request.readyAt()
+                + wait.minusMillis(AttemptHeaders.spentMillis(request)).toNanos()));
         return request.header(Header.DEADLINE_MS) == null
                 ? wanted
                 : wanted.earlierOf(new Deadline(deadline.nanos() - 2 * EventWaits.PERIOD.toNanos()));

@@ -55,6 +55,15 @@ enum Problem {
         this.title = title;
     }
 
+    /** Whether one copy of a write can get this 4xx, and an equal copy a moment earlier can have taken effect. */
+    boolean dependsOnTheMoment() {
+        return switch (this) {
+            case INVALID_TOKEN, EXPIRED_TOKEN, FORBIDDEN, UNKNOWN_PRODUCT, UNKNOWN_ORDER, TOTAL_TOO_LARGE, TOO_SLOW ->
+                true;
+            default -> false;
+        };
+    }
+
     BadRequest because(String detail) {
         return new BadRequest(this, detail);
     }

@@ -24,8 +24,8 @@ public final class TokenVerifier {
     /** What a token amounts to. */
     public sealed interface Check {}
 
-    /** The token is good, and speaks for this subject. */
-    public record Valid(String subject, int keyVersion) implements Check {}
+    /** The token is good, and speaks for this subject until that Unix time. */
+    public record Valid(String subject, int keyVersion, long expiresAtMillis) implements Check {}
 
     /** The same, found only after a wait for its provider's keys, or through a pause. All who waited hear so together. */
     public record Delayed(Valid valid) implements Check {}
@@ -181,7 +181,9 @@ public final class TokenVerifier {
         if (nowSeconds >= expiry) {
             return new Expired();
         }
-        return nowSeconds >= notBefore ? new Valid(subject, keyVersion) : new Invalid("the token is not valid yet");
+        return nowSeconds >= notBefore
+                ? new Valid(subject, keyVersion, (long) Math.ceil(expiry * 1000))
+                : new Invalid("the token is not valid yet");
     }
 
     private static boolean namesUs(JsonCursor claims) throws MalformedJson {

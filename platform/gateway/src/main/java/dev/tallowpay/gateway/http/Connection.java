@@ -25,6 +25,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final Duration MOVE_RETRY = Duration.ofMillis(10);
 
+    /** Tripled each time, so that nine knocks span the longest deadline. */
+    private static final Duration FIRST_KNOCK_GAP = Duration.ofMillis(10);
+
     /** After such a wait this turn may be a long one too, so answers do not wait for its end. */
     private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -38,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Session session;
 
     private boolean leaving;
+    private boolean inputEnded;
     private boolean lingering;
     private boolean proxied;
     private boolean shared;
@@ -299,11 +303,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void inputEnded() {
-        if (session != null) {
+        if (session != null && !inputEnded) {
+            inputEnded = true;
             session.abandonRequestsFrom(all.sweep());
-            session.cancelRequests();
+            session.forEachOpenRequest(all.handler()::endInput);
+            knock(session, FIRST_KNOCK_GAP);
         }
         closeWhenAnswered();
+    }
+
+    /**
+     * A caller who has gone and one who only waits send the same FIN. Only the first answers bytes with a reset. The next
+     * write then fails and closes the channel, which cancels its requests.
+     */
+    private void knock(Session door, Duration gap) {
+        if (inProgress > 0 && !lingering && channel.isActive()) {
+            door.knock();
+            after(gap, () -> knock(door, gap.multipliedBy(3)));
+        }
     }
 
     void closeWhenAnswered() {

@@ -17,12 +17,12 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests run one at a time, so each sees the effect of those before it. */
@@ -34,8 +34,8 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
 
     private final Connection connection;
     private final Http1Decoder decoder = new Http1Decoder();
-    private final CombinedChannelDuplexHandler<?, ?> codec =
-            new CombinedChannelDuplexHandler<>(decoder, new HttpResponseEncoder());
+    private final Http1Encoder encoder = new Http1Encoder();
+    private final CombinedChannelDuplexHandler<?, ?> codec = new CombinedChannelDuplexHandler<>(decoder, encoder);
     private final ArrayDeque<Received> waiting = new ArrayDeque<>();
     private @Nullable ChannelHandlerContext context;
 
@@ -257,11 +257,17 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     }
 
     @Override
-    public void cancelRequests() {
-        RequestHandler handler = connection.all().handler();
-        waiting.forEach(next -> handler.cancel(next.request().cancellation()));
+    public void forEachOpenRequest(Consumer<Cancellation> action) {
+        waiting.forEach(next -> action.accept(next.request().cancellation()));
         if (handling != null) {
-            handler.cancel(handling);
+            action.accept(handling);
+        }
+    }
+
+    @Override
+    public void knock() {
+        if (handling != null) {
+            context().pipeline().context(codec).writeAndFlush(encoder.takeByteAhead(), connection.promiseFor(1));
         }
     }
 
@@ -292,7 +298,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             release(receiving);
             receiving = null;
         }
-        cancelRequests();
+        forEachOpenRequest(connection.all().handler()::cancel);
     }
 
     private ChannelHandlerContext context() {

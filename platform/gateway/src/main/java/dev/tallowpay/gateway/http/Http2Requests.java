@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The life of one HTTP/2 connection's streams, from a request's headers to its answer or a reset. */
@@ -276,8 +277,12 @@ final class Http2Requests {
         }
     }
 
-    void cancelAll() {
-        streams.snapshot().forEach(this::cancel);
+    void forEachServed(Consumer<Cancellation> action) {
+        for (Http2Stream stream : streams.snapshot()) {
+            if (stream.serving != null) {
+                action.accept(stream.serving);
+            }
+        }
     }
 
     private void cancel(Http2Stream stream) {

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.Http2Exception.HeaderListSizeException;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The server's side of HTTP/2 (RFC 9113), as far as it concerns the whole connection. Streams are {@link Http2Requests}'. */
@@ -32,6 +33,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     static final long WATCH_PING = -1;
     private static final long WINDOW_PING = -2;
     private static final long PROBE_PING = -3;
+    private static final long KNOCK_PING = -4;
 
     private final Connection connection;
     private final Http2Input input;
@@ -231,8 +233,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     @Override
-    public void cancelRequests() {
-        requests().cancelAll();
+    public void forEachOpenRequest(Consumer<Cancellation> action) {
+        requests().forEachServed(action);
+    }
+
+    @Override
+    public void knock() {
+        ping(KNOCK_PING);
     }
 
     @Override

@@ -46,4 +46,9 @@ public interface RequestHandler {
     default void cancel(Cancellation cancellation) {
         cancellation.cancel();
     }
+
+    /** The same for a caller who has closed its half of the connection. */
+    default void endInput(Cancellation cancellation) {
+        cancellation.endInput();
+    }
 }

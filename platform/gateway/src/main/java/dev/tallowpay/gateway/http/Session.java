@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.http;
 
+import java.util.function.Consumer;
+
 /** The protocol that a {@link Connection} speaks. */
 interface Session {
     /** Bytes have come from the socket, and are about to be decoded. */
@@ -11,8 +13,11 @@ interface Session {
     /** Gives up on requests that began in or before this sweep and are still incomplete. */
     void abandonRequestsFrom(long sweep);
 
-    /** The caller has closed its end, and may no longer be listening. */
-    void cancelRequests();
+    /** Visits the requests that have come whole and are not yet answered. */
+    void forEachOpenRequest(Consumer<Cancellation> action);
+
+    /** Sends a few bytes that make no difference to a caller who reads them. */
+    void knock();
 
     /** Asks the caller to send no more requests here, and serves those that are on their way. */
     void announceClose();

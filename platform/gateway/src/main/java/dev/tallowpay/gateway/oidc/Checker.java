@@ -205,9 +205,9 @@ final class Checker {
         List<SigningKey> candidates = token.candidates(fetch.keys());
         for (SigningKey key : candidates) {
             if (key.signed(token.jwt())) {
-                Valid valid = new Valid(token.subject(), tokenKey);
+                Valid valid = new Valid(token.subject(), tokenKey, token.expiresAtMillis());
                 firstCame.remove(job.digest());
-                cache.add(job.digest(), valid, token.expiresAtMillis(), key);
+                cache.add(job.digest(), valid, key);
                 return valid;
             }
         }

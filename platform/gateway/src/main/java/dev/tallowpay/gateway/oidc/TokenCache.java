@@ -11,7 +11,7 @@ final class TokenCache {
     /** The SHA-256 of a whole token. */
     record Digest(long first, long second, long third, long fourth) {}
 
-    private record Entry(Valid valid, long expiresAtMillis, SigningKey key) {}
+    private record Entry(Valid valid, SigningKey key) {}
 
     private final int capacity;
     private final LinkedHashMap<Digest, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
@@ -30,11 +30,11 @@ final class TokenCache {
             entries.remove(token);
             return null;
         }
-        return nowMillis < entry.expiresAtMillis() ? entry.valid() : new Expired();
+        return nowMillis < entry.valid().expiresAtMillis() ? entry.valid() : new Expired();
     }
 
-    synchronized void add(Digest token, Valid valid, long expiresAtMillis, SigningKey key) {
-        entries.put(token, new Entry(valid, expiresAtMillis, key));
+    synchronized void add(Digest token, Valid valid, SigningKey key) {
+        entries.put(token, new Entry(valid, key));
         if (entries.size() > capacity) {
             entries.pollFirstEntry();
         }

@@ -4,27 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Response;
-import dev.tallowpay.gateway.admission.Attempt;
-import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.DismissingEdge;
+import dev.tallowpay.gateway.kit.Expiring;
+import dev.tallowpay.gateway.kit.HeldEdge;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
-import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A browser may have sent an earlier copy of a write, of which neither the page nor this gateway knows. */
@@ -35,24 +32,8 @@ class BrowserResendTest {
 
     private volatile Verdict verdict = new Verdict(new Reply.Refused(Cause.STALLED), 0, null);
 
-    /** It refuses unread whatever has an {@code Attempt}. */
     @AutoClose
-    private final TestGateway gateway = new TestGateway(new Edge() {
-        @Override
-        public void submit(Attempt attempt, Consumer<Verdict> done) {
-            done.accept(verdict);
-        }
-
-        @Override
-        public Triage triage(Loop loop) {
-            return new Triage() {
-                @Override
-                public boolean dismisses(long arrivedAt, Deadline deadline) {
-                    return true;
-                }
-            };
-        }
-    });
+    private final TestGateway gateway = new TestGateway(new DismissingEdge(_ -> verdict));
 
     @ParameterizedTest
     @EnumSource
@@ -119,15 +100,51 @@ class BrowserResendTest {
         assertThat(answer.headers()).doesNotContainKey("outcome");
     }
 
-    /** Expected to fail: see journal/bugs/clients-browser-resend-refused-but-paid.md. It passes for as long as the bug shows. */
     @Test
-    @Tag("known-issue")
-    void a4xxThatAnEarlierCopyMayHaveEscapedIsStillRefused() throws IOException {
-        reject(Rejection.Reason.TOTAL_TOO_LARGE);
+    void aSecondCopyWhoseTokenHasExpiredDoesNotDenyTheFirst() throws Exception {
+        var edge = new HeldEdge();
+        try (var shop = new TestGateway(edge)) {
+            var first = Expiring.send(shop, edge, FROM_PAGE);
+            first.wire().close();
+            first.held().apply(shop);
+            first.awaitExpiry();
 
-        assertThat(send(FROM_PAGE).headers())
-                .as("this known issue seems cured: expect unknown")
-                .containsEntry("outcome", "refused");
+            try (Wire again = Protocol.HTTP_1.over(shop.socket())) {
+                Answer second = again.call(first.call());
+
+                assertThat(second.code()).isEqualTo("expired_token");
+                assertInDoubtWithoutHint(second);
+                assertThat(again.call(first.call().without("origin")).headers()).containsEntry("outcome", "refused");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TOTAL_TOO_LARGE,400", "TOKEN_KEY_RETIRED,401", "UNKNOWN_PRODUCT,404", "UNKNOWN_ORDER,404"})
+    void norDoesOneThatMeetsAChangedShop(Rejection.Reason reason, int status) throws Exception {
+        var edge = new HeldEdge();
+        try (var shop = new TestGateway(edge);
+                Wire again = Protocol.HTTP_1.over(shop.socket())) {
+            HeldEdge.Held first;
+            try (Wire broken = Protocol.HTTP_1.over(shop.socket())) {
+                broken.send(FROM_PAGE);
+                first = edge.next();
+            }
+            again.send(FROM_PAGE);
+            reject(reason);
+            edge.next().answer(shop, verdict);
+            Answer second = again.read();
+            first.apply(shop);
+
+            assertThat(second.status()).isEqualTo(status);
+            assertInDoubtWithoutHint(second);
+        }
+        assertThat(send(CHECKOUT).headers()).containsEntry("outcome", "refused");
+    }
+
+    /** Pages send again only on a hint, so none loops on this. */
+    private static void assertInDoubtWithoutHint(Answer answer) {
+        assertThat(answer.headers()).containsEntry("outcome", "unknown").doesNotContainKey("retry-after");
     }
 
     private void reject(Rejection.Reason reason) {

@@ -2,21 +2,16 @@ package dev.tallowpay.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.Triage;
-import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.DismissingEdge;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
-import dev.tallowpay.overload.Deadline;
-import dev.tallowpay.rpc.Loop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,23 +23,7 @@ class CorsTest {
     private static final Call PREFLIGHT =
             Call.of("OPTIONS", "/v1/checkouts").set("access-control-request-method", "POST");
 
-    /** It refuses unread whatever has an {@code Attempt}. */
-    private final Edge edge = new Edge() {
-        @Override
-        public void submit(Attempt attempt, Consumer<Verdict> done) {
-            done.accept(TestGateway.receipt(attempt));
-        }
-
-        @Override
-        public Triage triage(Loop loop) {
-            return new Triage() {
-                @Override
-                public boolean dismisses(long arrivedAt, Deadline deadline) {
-                    return true;
-                }
-            };
-        }
-    };
+    private final Edge edge = new DismissingEdge(TestGateway::receipt);
 
     @AutoClose
     private final TestGateway gateway = new TestGateway(edge, _ -> null, List.of(SHOP));

@@ -69,7 +69,7 @@ class TokenVerifierTest {
                 .expirationTime(Date.from(NOW.plusSeconds(1)))
                 .build();
 
-        assertThat(check(fromLibrary(JWSAlgorithm.HS256, claims))).isEqualTo(new Valid("merchant:café", 1));
+        assertThat(check(fromLibrary(JWSAlgorithm.HS256, claims))).isEqualTo(new Valid("merchant:café", 1, 1_001_000));
         assertThat(check(fromLibrary(JWSAlgorithm.HS512, claims))).isInstanceOf(Invalid.class);
         assertThat(check(new PlainJWT(claims).serialize())).isInstanceOf(Invalid.class);
     }
@@ -116,7 +116,7 @@ class TokenVerifierTest {
 
         keys = List.of(new TokenKeys.Key(2, next), new TokenKeys.Key(1, KEY));
         assertThat(List.of(check(older), check(newer)))
-                .containsExactly(new Valid("shopper:ann", 1), new Valid("shopper:ann", 2));
+                .containsExactly(new Valid("shopper:ann", 1, 2_000_000), new Valid("shopper:ann", 2, 1_001_000));
 
         keys = List.of(new TokenKeys.Key(2, next));
         assertThat(check(older)).isInstanceOf(Invalid.class);

@@ -131,7 +131,7 @@ class IoThreadsTest {
                 wire.send(Call.checkout("k"));
                 Cancellation cancellation = held.next().attempt().cancellation();
                 gateway.onLoop(() -> {
-                    cancellation.onCancel(() -> heardOn.complete(Thread.currentThread()));
+                    cancellation.onInputEnd(() -> heardOn.complete(Thread.currentThread()));
                     return true;
                 });
             }

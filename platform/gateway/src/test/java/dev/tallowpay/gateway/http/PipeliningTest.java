@@ -152,7 +152,7 @@ class PipeliningTest {
     /** The gateway has then read to the end of the caller's input. */
     private void awaitHangUp(HeldEdge.Held held) throws Exception {
         CompletableFuture<Void> heard = new CompletableFuture<>();
-        gateway.loop().execute(() -> held.attempt().cancellation().onCancel(() -> heard.complete(null)));
+        gateway.loop().execute(() -> held.attempt().cancellation().onInputEnd(() -> heard.complete(null)));
         heard.get(20, TimeUnit.SECONDS);
     }
 }

@@ -135,7 +135,7 @@ class ProtocolTest {
     private CompletableFuture<Void> cancellationOf(HeldEdge.Held held) {
         return gateway.onLoop(() -> {
             CompletableFuture<Void> cancelled = new CompletableFuture<>();
-            held.attempt().cancellation().onCancel(() -> cancelled.complete(null));
+            held.attempt().cancellation().onInputEnd(() -> cancelled.complete(null));
             return cancelled;
         });
     }

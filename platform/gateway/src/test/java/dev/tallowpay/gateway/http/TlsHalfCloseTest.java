@@ -98,7 +98,7 @@ class TlsHalfCloseTest {
     /** Returns when the gateway has taken it in. */
     private void endOutputUnder(HeldEdge.Held held, Wire wire) throws Exception {
         CompletableFuture<Boolean> heard = new CompletableFuture<>();
-        gateway.loop().execute(() -> held.attempt().cancellation().onCancel(() -> heard.complete(true)));
+        gateway.loop().execute(() -> held.attempt().cancellation().onInputEnd(() -> heard.complete(true)));
         wire.socket.shutdownOutput();
         heard.get(10, TimeUnit.SECONDS);
     }

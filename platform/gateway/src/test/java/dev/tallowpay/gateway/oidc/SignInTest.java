@@ -24,6 +24,8 @@ import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.gateway.auth.Issuer.Role;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Expiring;
+import dev.tallowpay.gateway.kit.HeldEdge;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
@@ -494,6 +496,20 @@ class SignInTest {
                 .filteredOn(answer -> answer.status() != 401)
                 .isNotEmpty()
                 .allSatisfy(answer -> assertRefused(answer, "unavailable", "expired"));
+    }
+
+    @Test
+    void aTokenThatExpiresWhileItsReadWaitsIsShownNothing() throws Exception {
+        var edge = new HeldEdge();
+        gateway = new TestGateway(edge, clock -> signIn(clock, provider.as(Role.SHOPPER)), List.of());
+        Call read = Call.of("GET", "/v1/cart").set("deadline-ms", "25000");
+        try (var waiting = Expiring.send(
+                gateway, edge, read, expiry -> with(claims -> claims.put("exp", expiry.getEpochSecond())))) {
+            waiting.awaitExpiry();
+            waiting.held().answer(gateway, TestGateway.receipt("o", 1));
+
+            assertThat(waiting.wire().read().code()).isEqualTo("expired_token");
+        }
     }
 
     private void start() {

@@ -61,6 +61,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Slower or saturated](slower-or-saturated.md): telling the two apart.
 - [A silent gateway](silent-gateway.md): the survey, and the spread of returns. *Partly superseded by [the return account](return-account.md).*
 - [Closed connections](closed-connections.md): they are no silence.
+- [The JavaScript client](javascript-client.md): what `fetch` allows, money, and reloads.
 
 ## Pricing, the ledger and links
 

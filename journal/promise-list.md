@@ -118,6 +118,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - C4 A call ends within its patience, and an attempt within its budget plus 250 ms. [client]
 - C5 It retries only as tabled, asks for room after silence, and leaves a dead, frozen or cut-off gateway. [client]
 - C6 Bad keys, tokens and text are not sent. The token is asked for at each attempt, and a throw gives `no_token`. [client]
+- C7 The JavaScript client gives the same four outcomes, retries only as tabled, and rounds no sum. With `storage`, a reloaded page finds each write that is not settled. [javascript]
 
 ## Library
 
@@ -185,6 +186,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 [first-checkout]: ../docs/first-checkout.md
 [growth]: ../docs/growth.md
 [history]: ../docs/history.md
+[javascript]: ../docs/javascript.md
 [library]: ../docs/library.md
 [measuring]: ../docs/measuring.md
 [money]: ../docs/money.md

@@ -105,6 +105,20 @@ tests:
           - exp_labels: {severity: ticket, instance: store-0}
             exp_annotations: {summary: "The archive lacks the last 2m 0s of store-0's group; its log says why."}
 
+  - name: damage in the continuous backup is reported for an hour
+    interval: 1m
+    input_series:
+      - {series: 'tallowpay_store_backup_damage_found_timestamp_seconds{instance="store-0"}', values: 0 60x70}
+      - {series: 'tallowpay_store_backup_damage_found_timestamp_seconds{instance="store-3"}', values: 0x71}
+    alert_rule_test:
+      - alertname: BackupDamaged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: store-0}
+            exp_annotations: {summary: "store-0 has found a wrong or missing object in the archive; its log names it."}
+      - alertname: BackupDamaged
+        eval_time: 65m
+
   - name: a control group whose members are all down has no leader
     interval: 1m
     input_series:

@@ -65,12 +65,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk."
-      # The value is the seconds that the disk lasts, if history goes on growing as it has.
       - alert: BackupBehind
         expr: tallowpay_store_backup_lag_seconds > 60
         labels: {severity: ticket}
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }} of {{ $labels.instance }}'s group; its log says why."
+      - alert: BackupDamaged
+        expr: tallowpay_store_backup_damage_found_timestamp_seconds > 0 and time() - tallowpay_store_backup_damage_found_timestamp_seconds < 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found a wrong or missing object in the archive; its log names it."
+      # The value is the seconds that the disk lasts, if history goes on growing as it has.
       - alert: ArchiveBehind
         expr: >
           tallowpay_store_disk_free_bytes / clamp_min(deriv(tallowpay_store_archive_backlog_bytes[10m]), 1000)

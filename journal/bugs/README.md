@@ -201,9 +201,11 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
 - [An outage of the archive stops readers with old cursors](archive-outage-stops-old-cursors.md)
 - [A new place for an S3 archive ended a group's leader](archive-move-ends-leader.md)
-- [Open: a leader ships on behind a damaged object of its archived log](ops-damaged-log-object-goes-unnoticed.md)
+- [A leader shipped on behind a damaged object of its archived log](ops-damaged-log-object-goes-unnoticed.md)
 - [Open: `up` applies a whole edit early if the archive has moved](ops-moved-archive-hides-lost-history.md)
-- [Open: a restored cluster has no continuous backup before `accept-loss`](ops-no-backup-before-accept-loss.md)
+- [An empty piece in the archive stopped all further bases](public-empty-piece-stops-bases.md)
+- [An election reset the backup's lag](ops-election-resets-backup-lag.md)
+- [A restored cluster had no continuous backup before `accept-loss`](ops-no-backup-before-accept-loss.md)
 - [`restore` took a link to the archive for another archive](ops-restore-refuses-linked-archive.md)
 - [A second restore before `accept-loss` found no cut, or passed over a cluster](ops-second-restore-before-accept-loss.md)
 - [`accept-loss` after a rollback across a growth stranded half the accounts](ops-rollback-across-growth.md)

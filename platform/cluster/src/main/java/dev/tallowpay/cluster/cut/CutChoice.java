@@ -95,7 +95,7 @@ record CutChoice(String cluster, ArchivedCut cut, Instant lastHeard) {
         }
         if (begun.size() > 1 && last.cluster().timeOfCut(last.until(to)).isEmpty()) {
             throw new InputException(
-                    "the latest cluster, %s, has no cut, as before its 'accept-loss'. To do without its writes, choose an earlier one:%s"
+                    "the latest cluster, %s, has no cut. To do without its writes, choose an earlier one:%s"
                             .formatted(last.cluster().id(), described));
         }
         Map<String, Instant> inherited = inheritedBy(last, all);

@@ -85,7 +85,7 @@ class CutChoiceTest {
         assertThatThrownBy(this::latest).hasMessageContaining("that the archive has of " + id(2));
     }
 
-    /** A group ships nothing until its loss is accepted. */
+    /** One of its groups has shipped nothing, and the earlier cluster cannot stand in for it. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aRestoredClusterWithoutACutNeitherHidesTheEarlierOneNorIsPassedOver(int shipping) throws IOException {
@@ -105,6 +105,32 @@ class CutChoiceTest {
                         .cut()
                         .time())
                 .isEqualTo(at(200));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aGroupThatAwaitsItsAcceptLossComesFromTheClusterBefore(int down) throws IOException {
+        ship(two(cluster(1)), down, 100, 200);
+        ship(two(cluster(1)), 1 - down, 100, 300);
+        ship(two(restored(2, 1, 300)), 1 - down, 400, 500);
+        ship(two(restored(3, 2, 500)), 1 - down, 600, 900);
+        for (int cluster : List.of(2, 3)) {
+            archive.putOnce(id(cluster) + "/groups/" + (1 - down), new byte[0]);
+        }
+
+        assertThat(latest().cluster()).isEqualTo(id(3));
+        assertThat(latest().cut().time()).isEqualTo(at(900));
+        assertThat(latest().cut().behind()).isEqualTo(Map.of(down, at(200)));
+        assertThat(upTo(450).cluster()).isEqualTo(id(2));
+
+        ship(two(restored(3, 2, 500)), down, 800, 900);
+        assertThat(latest().cut().behind()).isEmpty();
+        assertThat(upTo(700).cut().time()).isEqualTo(at(700));
+        assertThat(upTo(700).cut().behind()).isEqualTo(Map.of(down, at(200)));
+    }
+
+    private static ClusterState.Builder two(ClusterState.Builder one) {
+        return one.addGroups(Group.newBuilder().setId(1).setStage(Group.Stage.SERVING));
     }
 
     @Test

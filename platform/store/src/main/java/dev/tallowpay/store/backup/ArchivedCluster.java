@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The continuous backup of one cluster. All groups' entries up to any one time are consistent, so nobody writes cuts: a time
@@ -39,9 +40,13 @@ public final class ArchivedCluster {
     private final long id;
     private final Map<Integer, ArchivedLog> logs = new HashMap<>();
     private final OptionalLong leftBehind;
+    private @Nullable Map<Integer, Last> inherited;
 
     /** A time that some groups have in common, the oldest of their views, and where the logs of the others end. */
-    private record Meeting(long timeMs, ClusterState view, Map<Integer, Reach> reaches, Map<Integer, Reach> behind) {}
+    private record Meeting(long timeMs, ClusterState view, Map<Integer, Reach> reaches, Map<Integer, Last> behind) {}
+
+    /** Where the log of a group that is behind ends. It may be that of an earlier cluster. */
+    private record Last(ArchivedLog log, Reach reach) {}
 
     ArchivedCluster(ObjectStore store, long id) {
         this(store, id, OptionalLong.empty());
@@ -85,12 +90,27 @@ public final class ArchivedCluster {
 
     /** No cut is earlier. None if it has no cut for want of a base. */
     public Optional<Instant> start() throws IOException {
-        return log(FIRST_GROUP).firstBase().map(base -> Instant.ofEpochMilli(base.timeMs()));
+        List<BaseName> firsts = new ArrayList<>();
+        for (int group : inherited().containsKey(FIRST_GROUP) ? lastGroups() : Set.of(FIRST_GROUP)) {
+            log(group).firstBase().ifPresent(firsts::add);
+        }
+        return firsts.stream().map(base -> Instant.ofEpochMilli(base.timeMs())).min(Comparator.naturalOrder());
     }
 
     /** None unless it was restored. */
     public Optional<Origin> origin() throws IOException {
-        return lastView(FIRST_GROUP).filter(ClusterState::hasOrigin).map(ClusterState::getOrigin);
+        return firstGroupsViewOrAny().filter(ClusterState::hasOrigin).map(ClusterState::getOrigin);
+    }
+
+    /** The first group ships nothing while it has lost history. */
+    private Optional<ClusterState> firstGroupsViewOrAny() throws IOException {
+        Optional<ClusterState> view = lastView(FIRST_GROUP);
+        if (view.isEmpty()) {
+            for (int group : new TreeSet<>(GroupObjects.groupsIn(store, id))) {
+                view = view.isPresent() ? view : lastView(group);
+            }
+        }
+        return view;
     }
 
     /**
@@ -109,7 +129,7 @@ public final class ArchivedCluster {
     }
 
     private Set<Integer> lastGroups() throws IOException {
-        ClusterState known = lastView(FIRST_GROUP).orElse(null);
+        ClusterState known = firstGroupsViewOrAny().orElse(null);
         if (known == null) {
             Set<Integer> shipping = new TreeSet<>(GroupObjects.groupsIn(store, id));
             shipping.add(FIRST_GROUP);
@@ -158,7 +178,7 @@ public final class ArchivedCluster {
         SortedMap<Integer, Instant> ends = ends();
         long timeMs = latest.toEpochMilli();
         // Who is behind depends on the cut's own time alone, so that asking for that time gives the same cut.
-        for (Map<Integer, Reach> behind = behind(ends, timeMs); !behind.isEmpty(); behind = behind(ends, timeMs)) {
+        for (Map<Integer, Last> behind = behind(ends, timeMs); !behind.isEmpty(); behind = behind(ends, timeMs)) {
             Optional<Meeting> others = meetWithout(behind, ends.keySet(), timeMs);
             if (others.isEmpty()) {
                 break;
@@ -172,7 +192,7 @@ public final class ArchivedCluster {
     }
 
     /** If the first group is behind, each other is tried as the anchor, since it may have come later or gone before. */
-    private Optional<Meeting> meetWithout(Map<Integer, Reach> behind, Set<Integer> groups, long timeMs)
+    private Optional<Meeting> meetWithout(Map<Integer, Last> behind, Set<Integer> groups, long timeMs)
             throws IOException {
         List<Meeting> meetings = new ArrayList<>();
         for (int anchor : behind.containsKey(FIRST_GROUP) ? groups : Set.of(FIRST_GROUP)) {
@@ -183,18 +203,57 @@ public final class ArchivedCluster {
         return meetings.stream().max(Comparator.comparingLong(Meeting::timeMs));
     }
 
-    private Map<Integer, Reach> behind(Map<Integer, Instant> ends, long timeMs) throws IOException {
-        Map<Integer, Reach> behind = new TreeMap<>();
+    private Map<Integer, Last> behind(Map<Integer, Instant> ends, long timeMs) throws IOException {
+        Map<Integer, Last> behind = new TreeMap<>();
         for (Map.Entry<Integer, Instant> end : ends.entrySet()) {
+            ArchivedLog log = log(end.getKey());
             if (end.getValue().plus(ContinuousBackup.USUAL_LAG).toEpochMilli() <= timeMs) {
-                log(end.getKey()).reach(timeMs).ifPresent(last -> behind.put(end.getKey(), last));
+                log.reach(timeMs).ifPresent(last -> behind.put(end.getKey(), new Last(log, last)));
+            }
+        }
+        for (Map.Entry<Integer, Last> group : inherited().entrySet()) {
+            if (log(group.getKey()).reach(timeMs).isEmpty()) {
+                behind.put(group.getKey(), group.getValue());
             }
         }
         return behind;
     }
 
+    /**
+     * The groups that were behind in the cut from which this cluster was restored. Each takes no writes and ships nothing until its
+     * loss is accepted, so up to its first base it stands as it did in that cut.
+     */
+    private Map<Integer, Last> inherited() throws IOException {
+        if (inherited == null) {
+            Map<Integer, Last> found = new TreeMap<>();
+            Origin origin = origin().orElse(null);
+            if (origin != null) {
+                found.putAll(new ArchivedCluster(store, origin.getCluster()).behindAt(origin.getTimeMs()));
+            }
+            for (int group : Set.copyOf(found.keySet())) {
+                if (log(group).mayHaveBeenPruned()) {
+                    found.remove(group);
+                }
+            }
+            inherited = found;
+        }
+        return inherited;
+    }
+
+    /** None if the archive no longer has that cut. */
+    private Map<Integer, Last> behindAt(long cutMs) throws IOException {
+        try {
+            return fullestMeeting(Instant.ofEpochMilli(cutMs))
+                    .filter(meeting -> meeting.timeMs() == cutMs)
+                    .map(Meeting::behind)
+                    .orElse(Map.of());
+        } catch (DamagedArchiveException e) {
+            return Map.of();
+        }
+    }
+
     /** The anchor's views name the groups, and it must be one of them. */
-    private Optional<Meeting> meet(long latestMs, int anchor, Map<Integer, Reach> behind) throws IOException {
+    private Optional<Meeting> meet(long latestMs, int anchor, Map<Integer, Last> behind) throws IOException {
         long timeMs = latestMs;
         for (Optional<Reach> first = log(anchor).reach(timeMs);
                 first.isPresent();
@@ -238,28 +297,23 @@ public final class ArchivedCluster {
     }
 
     private ArchivedCut cutOf(Meeting meeting) throws IOException {
-        Map<Integer, Reach> behind = meeting.behind();
         boolean needsRemoved = false;
         SortedMap<Integer, GroupRestore> groups = new TreeMap<>();
         SortedMap<Integer, Instant> earlier = new TreeMap<>();
         for (int group : shapeOf(meeting.view()).keySet()) {
-            Reach reach = Objects.requireNonNull(
-                    behind.getOrDefault(group, meeting.reaches().get(group)));
+            Last last = meeting.behind().get(group);
+            ArchivedLog log = last == null ? log(group) : last.log();
+            Reach reach =
+                    last == null ? Objects.requireNonNull(meeting.reaches().get(group)) : last.reach();
             OptionalInt witness = OptionalInt.empty();
-            if (behind.containsKey(group)) {
+            if (last != null) {
                 earlier.put(group, Instant.ofEpochMilli(reach.timeMs()));
-                needsRemoved |= removalBetween(view(group, reach), meeting.view());
+                needsRemoved |= removalBetween(log.viewOf(reach.chunk()), meeting.view());
                 witness = OptionalInt.of(Collections.min(meeting.reaches().keySet()));
             }
             groups.put(
                     group,
-                    new GroupRestore(
-                            log(group),
-                            reach.base(),
-                            log(group).chunksTo(reach),
-                            reach.timeMs(),
-                            meeting.view(),
-                            witness));
+                    new GroupRestore(log, reach.base(), log.chunksTo(reach), reach.timeMs(), meeting.view(), witness));
         }
         return new ArchivedCut(Instant.ofEpochMilli(meeting.timeMs()), meeting.view(), groups, earlier, needsRemoved);
     }

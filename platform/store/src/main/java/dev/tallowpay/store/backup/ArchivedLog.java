@@ -2,6 +2,7 @@ package dev.tallowpay.store.backup;
 
 import dev.tallowpay.control.wire.ClusterState;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,6 +73,14 @@ final class ArchivedLog {
 
     Optional<BaseName> firstBase() {
         return bases.stream().findFirst();
+    }
+
+    /** Whether {@link Retention} can have deleted its beginning. That keeps a base which is a day old, at the least. */
+    boolean mayHaveBeenPruned() throws IOException {
+        return bases.size() > 1
+                && last().filter(end -> end.untilMs() - bases.getFirst().timeMs()
+                                >= Duration.ofDays(1).toMillis())
+                        .isPresent();
     }
 
     Optional<ChunkName> last() throws IOException {

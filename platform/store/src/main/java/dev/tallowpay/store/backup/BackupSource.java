@@ -19,6 +19,9 @@ public interface BackupSource {
      */
     record Stretch(List<Entry> entries, Optional<ClusterState> view) {}
 
+    /** Even with a history that is in doubt. */
+    boolean leads();
+
     /** The term in which it leads with a history that is known to be whole; otherwise 0. */
     long leadingTerm();
 

@@ -36,23 +36,23 @@ final class BaseShipper {
         }
 
         boolean isReachedBy(LogShipper.End log) {
-            return !covers(log) || log.logBytes() >= logBytes || log.timeMs() >= timeMs;
+            return baseOf(log).isEmpty() || log.logBytes() >= logBytes || log.timeMs() >= timeMs;
         }
 
         /** Whether the archive still has a base for this log. */
         boolean isMetIn(GroupObjects objects, LogShipper.End log) throws IOException {
-            return covers(log) && objects.has(last.orElseThrow());
+            return baseOf(log).isPresent() && objects.has(last.orElseThrow());
         }
 
-        private boolean covers(LogShipper.End log) {
-            return last.filter(base -> base.timeline().equals(log.timeline())).isPresent();
+        Optional<BaseName> baseOf(LogShipper.End log) {
+            return last.filter(base -> base.timeline().equals(log.timeline()));
         }
     }
 
     private final BackupSource source;
     private final GroupObjects objects;
     private final Path scratch;
-    /** By their SHA-256, the pieces of the last base and of failed attempts since. They are not sent again. */
+    /** By their SHA-256, the pieces of the last base and of failed attempts since. One that reads back whole is not sent again. */
     private final Map<String, String> known = new HashMap<>();
 
     /** The scratch folder must be on the state's file system. */
@@ -64,14 +64,21 @@ final class BaseShipper {
 
     /** Ships one unless the archive's latest is recent enough for this log. */
     Due shipIfDue(LogShipper.End log) throws IOException, InterruptedException {
+        return shipIfDue(log, Optional.empty());
+    }
+
+    /** @param spoiled a base that does not count, since it or the log after it is damaged */
+    Due shipIfDue(LogShipper.End log, Optional<BaseName> spoiled) throws IOException, InterruptedException {
         List<BaseName> bases = objects.bases();
         BaseCheckpoint last = BaseCheckpoint.getDefaultInstance();
         Due due = Due.NOW;
         try {
             if (!bases.isEmpty()) {
+                objects.verify(bases.getLast());
                 last = objects.read(bases.getLast());
-                requirePieces(last);
-                due = Due.after(bases.getLast(), last);
+                if (!spoiled.equals(Optional.of(bases.getLast())) && hasPieces(last)) {
+                    due = Due.after(bases.getLast(), last);
+                }
             }
         } catch (DamagedArchiveException e) {
             // The next base takes its place.
@@ -81,8 +88,7 @@ final class BaseShipper {
 
     /** Its list of files goes last, so a base that is cut short is none. */
     private Due ship(LogShipper.End log, BaseCheckpoint last) throws IOException, InterruptedException {
-        last.getFilesList()
-                .forEach(file -> file.getPiecesList().forEach(piece -> known.put(GroupObjects.sha256In(piece), piece)));
+        piecesOf(last).forEach(piece -> known.put(GroupObjects.sha256In(piece), piece));
         Folders.delete(scratch);
         try {
             Point point = source.checkpoint(scratch);
@@ -92,7 +98,9 @@ final class BaseShipper {
                     base.addFiles(upload(file, point.timeMs())).setBytes(base.getBytes() + Files.size(file));
                 }
             }
-            requirePieces(base.build());
+            for (String piece : piecesOf(base.build())) {
+                objects.requirePiece(piece);
+            }
             byte[] bytes = base.build().toByteArray();
             var name = new BaseName(point.timeMs(), point.index(), log.timeline(), Sha256.of(bytes));
             objects.add(name, bytes);
@@ -103,14 +111,20 @@ final class BaseShipper {
         }
     }
 
-    private void requirePieces(BaseCheckpoint base) throws IOException {
-        for (BaseCheckpoint.File file : base.getFilesList()) {
-            for (String piece : file.getPiecesList()) {
-                if (!objects.hasPiece(piece)) {
-                    throw new DamagedArchiveException("the piece " + piece + " of a base is missing");
-                }
+    static List<String> piecesOf(BaseCheckpoint base) {
+        return base.getFilesList().stream()
+                .flatMap(file -> file.getPiecesList().stream())
+                .distinct()
+                .toList();
+    }
+
+    private boolean hasPieces(BaseCheckpoint base) throws IOException {
+        for (String piece : piecesOf(base)) {
+            if (!objects.hasPiece(piece)) {
+                return false;
             }
         }
+        return true;
     }
 
     private BaseCheckpoint.File upload(Path file, long baseMs) throws IOException {
@@ -121,7 +135,7 @@ final class BaseShipper {
             for (byte[] piece = in.readNBytes(PIECE_BYTES); piece.length > 0; piece = in.readNBytes(PIECE_BYTES)) {
                 String sha256 = Sha256.of(piece);
                 String name = known.get(sha256);
-                if (name == null || !objects.hasPiece(name)) {
+                if (name == null || !objects.hasWholePiece(name)) {
                     name = objects.addPiece(baseMs, sha256, piece);
                     known.put(sha256, name);
                 }

@@ -32,6 +32,10 @@ record ChunkName(
                         part[6]));
     }
 
+    ChunkName withSha256(String other) {
+        return new ChunkName(fromMs, untilMs, firstIndex, lastIndex, timeline, view, other);
+    }
+
     String text() {
         return fromMs + "-" + untilMs + "-" + firstIndex + "-" + lastIndex + "-" + timeline + "-" + view + "-" + sha256;
     }

@@ -3,6 +3,7 @@ package dev.tallowpay.store.backup;
 import dev.tallowpay.rpc.BackgroundThreads;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.archive.SegmentArchive;
+import dev.tallowpay.store.backup.BackupScrub.Damage;
 import dev.tallowpay.store.folder.DataFolder;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -10,9 +11,11 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
-/** While its replica leads and there is an archive, ships the log on one thread and bases on another. No request waits for either. */
+/** While its replica leads and there is an archive, ships the log and bases, and reads them back, each on a thread. No request waits for any. */
 public final class ContinuousBackup implements AutoCloseable {
     /** At most, even across an election. */
     public static final Duration USUAL_LAG = Duration.ofSeconds(10);
@@ -23,6 +26,7 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private static final Duration LOOK_FOR_BASE_EVERY = Duration.ofMillis(500);
     private static final Duration REST_AFTER_FAILED_BASE = Duration.ofSeconds(5);
+    private static final Duration LEAST_REST_AFTER_SCRUB = Duration.ofSeconds(10);
     private static final long WARN_EVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private interface Job {
@@ -35,29 +39,35 @@ public final class ContinuousBackup implements AutoCloseable {
     private final BackupSource source;
     private final SegmentArchive archive;
     private final DataFolder folder;
+    private final BackupLag lag;
     private final List<Thread> threads;
     private final LeadersLog leadersLog = new LeadersLog();
     private volatile @Nullable Shipping shipping;
     private volatile long restorableThrough;
     private volatile BaseShipper.Due baseDue = BaseShipper.Due.NOW;
-    private volatile long currentAt = System.nanoTime();
+    private volatile Optional<Damage> damage = Optional.empty();
+    private volatile long damageFoundMs;
     private volatile long warnedAt = System.nanoTime() - WARN_EVERY_NANOS;
     private volatile boolean closed;
 
     public ContinuousBackup(
-            BackupSource source, SegmentArchive archive, DataFolder folder, PrometheusRegistry metrics) {
+            BackupSource source, SegmentArchive archive, DataFolder folder, BackupLag lag, PrometheusRegistry metrics) {
         this.source = source;
         this.archive = archive;
         this.folder = folder;
+        this.lag = lag;
         threads = List.of(
-                Thread.ofPlatform()
-                        .name("ship-log")
-                        .daemon()
-                        .unstarted(() -> repeat(this::shipLog, LOG_EVERY, LOG_EVERY)),
-                Thread.ofPlatform()
-                        .name("ship-bases")
-                        .daemon()
-                        .unstarted(() -> repeat(this::shipBase, LOOK_FOR_BASE_EVERY, REST_AFTER_FAILED_BASE)));
+                repeating("ship-log", this::shipLog, LOG_EVERY, LOG_EVERY),
+                repeating("ship-bases", this::shipBase, LOOK_FOR_BASE_EVERY, REST_AFTER_FAILED_BASE),
+                repeating("scrub-backup", this::scrub, LOG_EVERY, LEAST_REST_AFTER_SCRUB),
+                // The others may hang in the archive.
+                repeating("save-backup-lag", lag::save, LOG_EVERY, LOG_EVERY));
+        GaugeWithCallback.builder()
+                .name("tallowpay_store_backup_damage_found_timestamp_seconds")
+                .help(
+                        "When this replica last found a wrong or missing object in the continuous backup; 0 if it has not")
+                .callback(gauge -> gauge.call(damageFoundMs / 1e3))
+                .register(metrics);
         GaugeWithCallback.builder()
                 .name("tallowpay_store_backup_lag_seconds")
                 .help(
@@ -71,7 +81,7 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     public Duration lag() {
-        return isWanted() ? Duration.ofNanos(System.nanoTime() - currentAt) : Duration.ZERO;
+        return source.leads() && archive.settings().isPresent() ? lag.get() : Duration.ZERO;
     }
 
     /** Whether there is an archive, and this replica has yet to see there all that restores the entry. */
@@ -102,9 +112,11 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private void shipLog() throws IOException, InterruptedException {
         long began = System.nanoTime();
+        if (archive.settings().isEmpty()) {
+            lag.set(Duration.ZERO);
+        }
         if (!isWanted()) {
             shipping = null;
-            currentAt = began;
             return;
         }
         long term = source.leadingTerm();
@@ -121,9 +133,13 @@ public final class ContinuousBackup implements AutoCloseable {
             shipping = now;
         }
         now.log().ship();
-        if (baseDue.isMetIn(objects, now.log().end())) {
-            currentAt = began;
-            restorableThrough = now.log().end().index();
+        LogShipper.End end = now.log().end();
+        Optional<Damage> unmended = unmendedDamage();
+        if (unmended.isPresent()) {
+            lag.set(Duration.ofMillis(end.timeMs() - unmended.get().fromMs()));
+        } else if (baseDue.isMetIn(objects, end)) {
+            lag.set(Duration.ofNanos(System.nanoTime() - began));
+            restorableThrough = end.index();
         } else {
             baseDue = BaseShipper.Due.NOW;
         }
@@ -132,13 +148,60 @@ public final class ContinuousBackup implements AutoCloseable {
     private void shipBase() throws IOException, InterruptedException {
         Shipping now = shipping;
         if (now != null
-                && now.term() == source.leadingTerm()
-                && baseDue.isReachedBy(now.log().end())) {
+                && isCurrent(now)
+                && (unmendedDamage().isPresent()
+                        || baseDue.isReachedBy(now.log().end()))) {
             BackgroundThreads.confineCaller(Tier.STORE);
-            baseDue = now.bases().shipIfDue(now.log().end());
+            baseDue = now.bases().shipIfDue(now.log().end(), damage.map(Damage::base));
             new Retention(now.objects(), archive.settings().orElseThrow().keepDays())
                     .enforce(Math.min(now.log().end().timeMs(), System.currentTimeMillis()));
         }
+    }
+
+    /** It rests for twice as long as a pass took, to spare the archive. */
+    private void scrub() throws IOException, InterruptedException {
+        Shipping now = shipping;
+        if (now == null || !isCurrent(now) || unmendedDamage().isPresent()) {
+            return;
+        }
+        Optional<BaseName> base = baseDue.baseOf(now.log().end());
+        if (base.isPresent()) {
+            BackgroundThreads.confineCaller(Tier.STORE);
+            long began = System.nanoTime();
+            new BackupScrub(now.objects(), now.log(), length -> pause(now, length), this::note).pass(base.get());
+            pause(now, LEAST_REST_AFTER_SCRUB.plusNanos(2 * (System.nanoTime() - began)));
+        }
+    }
+
+    private void pause(Shipping during, Duration length) throws InterruptedException {
+        for (long left = length.toMillis(); left > 0; left -= LOG_EVERY.toMillis()) {
+            Thread.sleep(Math.min(left, LOG_EVERY.toMillis()));
+            if (!isCurrent(during)) {
+                throw new CancellationException();
+            }
+        }
+    }
+
+    private void note(Damage found) {
+        LOG.log(Level.ERROR, "A new base will be sent, since {0}", found.finding());
+        damageFoundMs = System.currentTimeMillis();
+        if (damage.filter(known -> known.base().equals(found.base()) && known.fromMs() < found.fromMs())
+                .isEmpty()) {
+            damage = Optional.of(found);
+        }
+    }
+
+    /** Until there is a later base. */
+    private Optional<Damage> unmendedDamage() {
+        return damage.filter(found -> baseDue.last().equals(Optional.of(found.base())));
+    }
+
+    private boolean isCurrent(Shipping some) {
+        return some.equals(shipping) && some.term() == source.leadingTerm();
+    }
+
+    private Thread repeating(String name, Job job, Duration period, Duration restAfterFailure) {
+        return Thread.ofPlatform().name(name).daemon().unstarted(() -> repeat(job, period, restAfterFailure));
     }
 
     private void repeat(Job job, Duration period, Duration restAfterFailure) {
@@ -156,6 +219,8 @@ public final class ContinuousBackup implements AutoCloseable {
     private boolean attempt(Job job) throws InterruptedException {
         try {
             job.run();
+            return true;
+        } catch (CancellationException leadEnded) {
             return true;
         } catch (IOException | RuntimeException e) {
             if (!closed && isWanted() && System.nanoTime() - warnedAt >= WARN_EVERY_NANOS) {

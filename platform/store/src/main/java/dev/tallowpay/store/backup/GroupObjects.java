@@ -10,7 +10,10 @@ import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.archive.SegmentArchive;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -33,6 +36,9 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     private static final String PIECES = "pieces";
     private static final String VIEWS = "views";
     private static final String RECOVERIES = "recoveries";
+
+    /** More than a chunk or a piece usually has. A larger object is checked before it is held, or a wrong one could fill the heap. */
+    private static final int UNCHECKED_BYTES = 6 << 20;
 
     static List<Long> clustersIn(ObjectStore store) throws IOException {
         return store.list(CLUSTERS, "", Integer.MAX_VALUE).stream()
@@ -117,6 +123,7 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
         return name;
     }
 
+    /** Like the other two, it reads only the first byte of an object that has one. */
     boolean hasPiece(String name) throws IOException {
         return has(PIECES, name);
     }
@@ -135,6 +142,75 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
             return true;
         } catch (NoSuchFileException e) {
             return false;
+        } catch (IOException ofTheObjectOrTheArchive) {
+            return isWhole(folder, name);
+        }
+    }
+
+    /** Fails if the archive has lost it since it was added. */
+    void requirePiece(String name) throws IOException {
+        store.get(path(PIECES, name), 0, 1);
+    }
+
+    /** Fails if the archive has lost it since it was added. */
+    void require(ChunkName name) throws IOException {
+        store.get(path(log(hourOf(name.untilMs())), name.text()), 0, 1);
+    }
+
+    boolean hasWholePiece(String name) throws IOException {
+        return isWhole(PIECES, name);
+    }
+
+    private boolean isWhole(String folder, String name) throws IOException {
+        try {
+            verify(folder, name);
+            return true;
+        } catch (DamagedArchiveException e) {
+            return false;
+        }
+    }
+
+    long verify(ChunkName name) throws IOException {
+        return verify(log(hourOf(name.untilMs())), name.text());
+    }
+
+    long verify(BaseName name) throws IOException {
+        return verify(BASES, name.text());
+    }
+
+    long verifyPiece(String name) throws IOException {
+        return verify(PIECES, name);
+    }
+
+    long verifyView(String name) throws IOException {
+        return verify(VIEWS, name);
+    }
+
+    /**
+     * Returns its size. An object that fails twice while the archive answers counts as damaged. That may be wrong, so it is only
+     * for a caller that then sends more, never for one that gives something up.
+     */
+    private long verify(String folder, String name) throws IOException {
+        try {
+            return scan(folder, name);
+        } catch (IOException first) {
+            store.list(path(BASES), "", 1);
+            try {
+                return scan(folder, name);
+            } catch (DamagedArchiveException e) {
+                throw e;
+            } catch (IOException e) {
+                throw new DamagedArchiveException(path(folder, name) + " cannot be read: " + e);
+            }
+        }
+    }
+
+    private long scan(String folder, String name) throws IOException {
+        MessageDigest digest = Sha256.digest();
+        try (InputStream object = open(folder, name)) {
+            long bytes = object.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+            requireChecksum(folder, name, HexFormat.of().formatHex(digest.digest()));
+            return bytes;
         }
     }
 
@@ -196,21 +272,42 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
         return name.substring(name.lastIndexOf('-') + 1);
     }
 
+    /** A name says what its bytes are, so an object with others is damaged, and is replaced. */
     private void put(String folder, String name, byte[] bytes) throws IOException {
         if (!store.putOnce(path(folder, name), bytes)) {
-            throw new IOException("the archive's " + path(folder, name) + " has other bytes than its name says");
+            store.delete(path(folder, name));
+            if (!store.putOnce(path(folder, name), bytes)) {
+                throw new IOException("the archive's " + path(folder, name) + " has other bytes than its name says");
+            }
         }
     }
 
     private byte[] get(String folder, String name) throws IOException {
-        try (InputStream object = store.get(path(folder, name))) {
-            byte[] bytes = object.readAllBytes();
-            if (!Sha256.of(bytes).equals(sha256In(name))) {
-                throw new DamagedArchiveException(path(folder, name) + " does not match its checksum");
-            }
-            return bytes;
+        byte[] bytes = get(folder, name, UNCHECKED_BYTES);
+        if (bytes.length == UNCHECKED_BYTES) {
+            bytes = get(folder, name, Math.toIntExact(scan(folder, name)));
+        }
+        requireChecksum(folder, name, Sha256.of(bytes));
+        return bytes;
+    }
+
+    private byte[] get(String folder, String name, int mostBytes) throws IOException {
+        try (InputStream object = open(folder, name)) {
+            return object.readNBytes(mostBytes);
+        }
+    }
+
+    private InputStream open(String folder, String name) throws IOException {
+        try {
+            return store.get(path(folder, name));
         } catch (NoSuchFileException e) {
             throw new DamagedArchiveException(path(folder, name) + " is missing");
+        }
+    }
+
+    private void requireChecksum(String folder, String name, String sha256) throws DamagedArchiveException {
+        if (!sha256.equals(sha256In(name))) {
+            throw new DamagedArchiveException(path(folder, name) + " does not match its checksum");
         }
     }
 

@@ -14,13 +14,12 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
  * Takes a leader's committed log to the archive. It keeps nothing that it cannot learn there again, so any step may fail,
- * and a deposed leader may go on beside its heir. Use it from one thread.
+ * and a deposed leader may go on beside its heir. Use it from one thread, except where a method says otherwise.
  */
 final class LogShipper {
     private static final System.Logger LOG = System.getLogger(LogShipper.class.getName());
@@ -52,7 +51,7 @@ final class LogShipper {
 
     /** Ships all that is applied, and a later tick, which shows that no other entry of those times is to come. */
     void ship() throws IOException, InterruptedException {
-        if (lacksLastChunk()) {
+        if (lastChunk.isPresent() && !objects.has(lastChunk.get())) {
             LOG.log(Level.WARNING, "The archive has lost the end of the continuous backup, which is sent again");
             end = findEnd();
             source.shipped(end.index());
@@ -68,12 +67,45 @@ final class LogShipper {
         }
     }
 
-    static String sha256Of(LogChunk.Item entry) {
-        return Sha256.of(entry.toByteArray());
+    /** Lists it anew. For any thread. */
+    ArchivedLog archivedLog() throws IOException {
+        long own = source.view().getIdentity().getIncarnation();
+        return new ArchivedLog(
+                objects, objects.recoveries().containsKey(own) ? OptionalLong.of(own) : OptionalLong.empty());
     }
 
-    private boolean lacksLastChunk() throws IOException {
-        return lastChunk.isPresent() && !objects.has(lastChunk.get());
+    /** Sends the entries of a damaged chunk of this timeline again, if the log still has them. For any thread. */
+    void shipTwinOf(ChunkName damaged) throws IOException, InterruptedException {
+        List<LogChunk.Item> items = new ArrayList<>();
+        for (long next = damaged.firstIndex() - 1; next <= damaged.lastIndex(); ) {
+            List<Entry> entries = source.read(next, damaged.lastIndex()).entries();
+            if (entries.isEmpty()) {
+                return;
+            }
+            entries.forEach(entry -> items.add(itemOf(entry)));
+            next += entries.size();
+        }
+        byte[] twin = LogChunk.newBuilder()
+                .setFirstIndex(damaged.firstIndex())
+                .setPreviousSha256(sha256Of(items.getFirst()))
+                .setLogBytes(end.logBytes())
+                .addAllEntries(items.subList(1, items.size()))
+                .build()
+                .toByteArray();
+        objects.add(damaged.withSha256(Sha256.of(twin)), twin);
+    }
+
+    /** Sends a chunk's view again, if this replica still knows it. For any thread. */
+    void shipViewOf(ChunkName chunk) throws IOException, InterruptedException {
+        Optional<ClusterState> view =
+                source.read(chunk.lastIndex(), chunk.lastIndex()).view();
+        if (view.isPresent()) {
+            objects.addView(view.get());
+        }
+    }
+
+    static String sha256Of(LogChunk.Item entry) {
+        return Sha256.of(entry.toByteArray());
     }
 
     private End findEnd() throws IOException, InterruptedException {
@@ -81,14 +113,10 @@ final class LogShipper {
         addedView = Optional.empty();
         addedViewName = ChunkName.NO_VIEW;
         ClusterState view = source.view();
-        Map<Long, Long> recoveries = objects.recoveries();
-        long own = view.getIdentity().getIncarnation();
         long former = view.getPredecessor().getIdentity().getIncarnation();
         // The hosts that a recovery left behind may still be adding to the timeline from before it.
-        long recoveredMs = view.hasPredecessor() ? recoveries.getOrDefault(former, Long.MAX_VALUE) : 0;
-        var log = new ArchivedLog(objects, recoveries.containsKey(own) ? OptionalLong.of(own) : OptionalLong.empty());
-        Optional<ChunkName> last = log.last().filter(chunk -> chunk.untilMs() > recoveredMs);
-        Optional<End> resumed = last.isPresent() ? resumeAfter(last.get(), log) : Optional.empty();
+        long recoveredMs = view.hasPredecessor() ? objects.recoveries().getOrDefault(former, Long.MAX_VALUE) : 0;
+        Optional<End> resumed = resumeAfter(recoveredMs);
         if (resumed.isEmpty()) {
             End begun = beginTimeline();
             if (recoveredMs == Long.MAX_VALUE) {
@@ -96,19 +124,27 @@ final class LogShipper {
             }
             return begun;
         }
-        lastChunk = last;
         return resumed.get();
     }
 
-    private Optional<End> resumeAfter(ChunkName name, ArchivedLog log) throws IOException, InterruptedException {
+    /** After the archive's last chunk, if that ends later than this time. */
+    private Optional<End> resumeAfter(long timeMs) throws IOException, InterruptedException {
         try {
+            ArchivedLog log = archivedLog();
+            ChunkName name = log.last().filter(last -> last.untilMs() > timeMs).orElse(null);
+            if (name == null) {
+                return Optional.empty();
+            }
             log.requireNoGapBefore(name);
+            objects.verify(name);
             LogChunk chunk = objects.read(name);
             List<Entry> own = source.read(name.lastIndex(), name.lastIndex()).entries();
-            return Optional.of(endOf(name, chunk))
-                    .filter(_ -> !own.isEmpty()
-                            && itemOf(own.getFirst())
-                                    .equals(chunk.getEntriesList().getLast()));
+            if (own.isEmpty()
+                    || !itemOf(own.getFirst()).equals(chunk.getEntriesList().getLast())) {
+                return Optional.empty();
+            }
+            lastChunk = Optional.of(name);
+            return Optional.of(endOf(name, chunk));
         } catch (DamagedArchiveException e) {
             LOG.log(Level.WARNING, "The continuous backup begins anew, since {0}", e.getMessage());
             return Optional.empty();
@@ -171,8 +207,8 @@ final class LogShipper {
                 addedViewName,
                 Sha256.of(bytes));
         objects.add(name, bytes);
-        if (lacksLastChunk()) {
-            throw new IOException("the archive lost objects during an upload");
+        if (lastChunk.isPresent()) {
+            objects.require(lastChunk.get());
         }
         lastChunk = Optional.of(name);
         return endOf(name, chunk);

@@ -71,6 +71,11 @@ public record DataFolder(Path dir, Seat seat) {
         return dir.resolve("archive");
     }
 
+    /** Says since when the continuous backup has been behind, while it is. */
+    public Path backupLag() {
+        return dir.resolve("backup-behind");
+    }
+
     private Path database() {
         return StateFiles.live(state());
     }

@@ -18,6 +18,7 @@ import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.archive.Archiver;
 import dev.tallowpay.store.archive.MarkArchive;
 import dev.tallowpay.store.archive.SegmentArchive;
+import dev.tallowpay.store.backup.BackupLag;
 import dev.tallowpay.store.backup.ContinuousBackup;
 import dev.tallowpay.store.backup.KeptLog;
 import dev.tallowpay.store.cut.StoreConsole;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -98,6 +100,7 @@ final class ReplicaParts {
         this.turns = turns;
         labels = new LineageLabels(folder);
         folder.clearSnapshots();
+        var backupLag = new BackupLag(folder.backupLag(), Clock.SYSTEM, InstantSource.system());
         log = FileLog.open(folder.log(), state.appliedIndex(), segmentBytes, settings.disk(), turns::post);
         Lineage lineage = LogAndState.lineage(folder, log, state);
         LogAndState.requireMatch(log, state);
@@ -144,7 +147,7 @@ final class ReplicaParts {
                 loop,
                 () -> raft.membership().voters(),
                 () -> applier.progress().groupTimeMs());
-        var reports = new StateReports(peers, loop, wallClock);
+        var reports = new StateReports(peers, loop, wallClock, raft, backupLag);
         var floor = new TokenFloor(group, () -> applier.progress().tokenFloor());
         Writes writes = new Writes(node, raft, backlog, gate, floor, wallClock, metrics);
         cold = new ColdRequests(backlog, loop, node.metrics(), turns::wake);
@@ -190,7 +193,7 @@ final class ReplicaParts {
                 markArchive,
                 watermark,
                 turns::post);
-        backup = new ContinuousBackup(shipped, archive, folder, node.metrics());
+        backup = new ContinuousBackup(shipped, archive, folder, backupLag, node.metrics());
         archiver = new Archiver(archive, archiving, backup::seesLeadersLog, folder.dir(), node.metrics());
         retention = new LogRetention(log, raft, applier, snapshots, delivery, shipped);
         readout = new Readout(

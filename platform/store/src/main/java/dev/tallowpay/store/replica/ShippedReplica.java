@@ -43,6 +43,7 @@ final class ShippedReplica implements BackupSource {
     /** Those of this term, by the log's last index when each came. For the loop. */
     private final NavigableMap<Long, ClusterState> views = new TreeMap<>();
 
+    private volatile boolean leads;
     private volatile long leadingTerm;
     private volatile long shipped;
 
@@ -70,6 +71,7 @@ final class ShippedReplica implements BackupSource {
 
     /** On the loop. */
     void checkLead() {
+        leads = raft.state() == Raft.State.LEADER;
         long term = group.archive().isPresent() && trusted.getAsBoolean() ? raft.term() : 0;
         if (term != leadingTerm) {
             views.clear();
@@ -95,6 +97,11 @@ final class ShippedReplica implements BackupSource {
     /** The log after this index is yet to be shipped, or shows where shipping left off. */
     long neededAfter() {
         return leadingTerm == 0 ? Long.MAX_VALUE : shipped - 1;
+    }
+
+    @Override
+    public boolean leads() {
+        return leads;
     }
 
     @Override

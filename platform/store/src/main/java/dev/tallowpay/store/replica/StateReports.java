@@ -3,11 +3,14 @@ package dev.tallowpay.store.replica;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.InPlace;
+import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.store.backup.BackupLag;
 import dev.tallowpay.store.digest.wire.StateReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** What each replica of the group has lately said of its state and its build. Use on the loop. */
 final class StateReports {
@@ -19,9 +22,13 @@ final class StateReports {
     private final Peers peers;
     private final Clock clock;
     private final GroupClock groupClock;
+    private final Raft raft;
+    private final BackupLag backupLag;
     private final Map<Integer, Heard> heard = new HashMap<>();
 
-    StateReports(Peers peers, Clock clock, GroupClock groupClock) {
+    StateReports(Peers peers, Clock clock, GroupClock groupClock, Raft raft, BackupLag backupLag) {
+        this.raft = raft;
+        this.backupLag = backupLag;
         this.groupClock = groupClock;
         this.peers = peers;
         this.clock = clock;
@@ -32,6 +39,7 @@ final class StateReports {
         peers.sendToAll(Message.newBuilder()
                 .setStateReport(own.toBuilder()
                         .setClockMs(System.currentTimeMillis())
+                        .setBackupLagMs(backupLag.get().toMillis())
                         .build()
                         .toByteString())
                 .build());
@@ -41,6 +49,9 @@ final class StateReports {
         StateReport said = InPlace.parse(StateReport.parser(), report);
         heard.put(from, new Heard(said, clock.nanos()));
         groupClock.hear(from, said.getClockMs());
+        if (raft.following().equals(OptionalInt.of(from))) {
+            backupLag.set(Duration.ofMillis(said.getBackupLagMs()));
+        }
     }
 
     /** By replica, with this one's. */

@@ -155,6 +155,11 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     }
 
     @Override
+    public boolean leads() {
+        return true;
+    }
+
+    @Override
     public long leadingTerm() {
         return term;
     }

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups whose clocks disagree ship to one archive. Every restore must equal what they held at its time. */
@@ -189,6 +191,110 @@ class ShippingTest {
         objects(0).deletePiece(objects(0).piecesBefore(Long.MAX_VALUE).getFirst());
 
         assertNextPaymentIsRestored();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "pieces, 0",
+        "pieces, -1",
+        "pieces, 1",
+        "bases, 0",
+        "bases, 7000000",
+        "views, 0",
+        "views, 1",
+        "log, 0",
+        "log, -1",
+        "hours, 1"
+    })
+    void noWrongObjectsStopTheBackupOrSpoilItsNextBase(String folder, int growth) throws Exception {
+        shipAll();
+        for (Path object : filesIn(folder)) {
+            byte[] right = Files.readAllBytes(object);
+            Files.write(object, Arrays.copyOf(right, growth == 0 ? 0 : right.length + growth));
+        }
+        nowMs += folder.equals("pieces") && growth != 0 ? 24 * HOUR : 0;
+        shippers.clear();
+
+        assertNextPaymentIsRestored();
+    }
+
+    @Test
+    void aPieceThatCannotBeReadStopsNoBase() throws Exception {
+        shipAll();
+        Path piece = filesIn("pieces").getFirst();
+        Files.delete(piece);
+        Files.createDirectory(piece);
+
+        assertNextPaymentIsRestored();
+    }
+
+    @Test
+    void theScrubFindsEachWrongOrMissingObjectAndANewBaseDoesWithoutIt() throws Exception {
+        shipAll();
+        for (String folder : List.of("log", "pieces", "bases")) {
+            for (boolean missing : List.of(false, true)) {
+                BaseName base = objects(0).bases().getLast();
+                List<Path> before = filesIn("log");
+                shipAll();
+                Path object = switch (folder) {
+                    case "log" -> filesIn(folder).get(before.size());
+                    case "pieces" ->
+                        root.resolve(
+                                "0000000000000001/0/pieces",
+                                BaseShipper.piecesOf(objects(0).read(base)).getFirst());
+                    default -> filesIn(folder).getLast();
+                };
+                assertThat(scrub(base)).isEmpty();
+                Files.writeString(object, "wrong");
+                if (missing) {
+                    Files.delete(object);
+                }
+                groups.getFirst().dropLog();
+
+                assertThat(scrub(base))
+                        .as("%s", object)
+                        .extracting(BackupScrub.Damage::base)
+                        .containsExactly(base);
+                new BaseShipper(groups.getFirst(), objects(0), dir.resolve("base"))
+                        .shipIfDue(shipper(0).end(), Optional.of(base));
+                assertNextPaymentIsRestored();
+            }
+        }
+    }
+
+    @Test
+    void theScrubMendsTheTimesOfWrongChunksAndViewsFromTheLocalLog() throws Exception {
+        shipAll();
+        List<Path> before = filesIn("log");
+        pay(0);
+        long paid = nowMs;
+        shipAll();
+        for (Path object : Stream.concat(filesIn("log").stream().skip(before.size()), filesIn("views").stream())
+                .toList()) {
+            Files.writeString(object, "wrong");
+        }
+        assertThatThrownBy(() -> restore(paid)).hasMessageContaining("does not match");
+
+        assertThat(scrub(objects(0).bases().getLast())).hasSize(3);
+
+        assertThat(restore(paid)).isEqualTo(paid);
+    }
+
+    private List<BackupScrub.Damage> scrub(BaseName base) throws IOException, InterruptedException {
+        List<BackupScrub.Damage> found = new ArrayList<>();
+        new BackupScrub(objects(0), shipper(0), _ -> {}, found::add).pass(base);
+        return found;
+    }
+
+    private LogShipper shipper(int group) {
+        return Objects.requireNonNull(shippers.get(group));
+    }
+
+    /** The first group's. */
+    private List<Path> filesIn(String folder) throws IOException {
+        return files().stream()
+                .filter(file -> file.startsWith(root.resolve("0000000000000001/0", folder)))
+                .toList();
     }
 
     private static void deleteAll(List<Path> files, List<Path> but) throws IOException {

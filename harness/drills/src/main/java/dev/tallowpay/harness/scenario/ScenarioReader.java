@@ -82,6 +82,7 @@ public final class ScenarioReader {
             "sale-after-a-lull",
             "growing-bursts",
             "catalog-import",
+            "history-readers",
             "pause-then-reads",
             "starved-machine",
             "dark-zone",

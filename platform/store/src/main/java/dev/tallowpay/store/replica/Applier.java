@@ -137,7 +137,7 @@ final class Applier {
      * Applies the entries, then answers the reads. The replies follow the order of the requests.
      *
      * @param through the last entry that was given, now or before
-     * @param cold is given each read that needs the disk, on this thread. Its reply is then only a placeholder
+     * @param cold is given each read that needs the disk, on this thread; and, with no fetches, each that must wait for the next job. Its reply is then only a placeholder
      * @param done is also told where the state stands, if the entries after that must be given again
      */
     void submit(

@@ -4,16 +4,19 @@ import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.cut.TimedCheckpoint;
 import dev.tallowpay.store.state.StateMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Some committed entries and the reads behind them, and the replies so far. For the applying thread. */
@@ -25,6 +28,12 @@ final class ApplyJob {
 
     /** For the reads of one job. The backlog counts only requests, whose answers can be a thousand times as long. */
     private static final int ANSWER_BYTES = 4 << 20;
+
+    /** A page of history takes as long as hundreds of checkouts, and the next job's entries wait for this one's reads. */
+    private static final long READING_NANOS = Duration.ofMillis(4).toNanos();
+
+    /** No write waits for their reads. */
+    private static final Set<Flow> GIVE_WAY = Set.of(Flow.ACCOUNT, Flow.CATALOG, Flow.EVENT_WAIT);
 
     private final StateMachine state;
     private final Watermark watermark;
@@ -71,7 +80,13 @@ final class ApplyJob {
 
     void answerReads(long logTimeMillis, BiConsumer<Request, List<Fetch>> cold) {
         int bytes = 0;
+        long beganAt = System.nanoTime();
         for (Request read : reads) {
+            if (GIVE_WAY.contains(read.call().context().flow()) && System.nanoTime() - beganAt > READING_NANOS) {
+                cold.accept(read, List.of());
+                replies.add(NO_ROOM);
+                continue;
+            }
             if (bytes >= ANSWER_BYTES) {
                 replies.add(NO_ROOM);
                 continue;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Hands committed entries and confirmed reads to the apply thread, and its results to the callers. */
 final class Delivery {
@@ -88,6 +89,7 @@ final class Delivery {
             if (!entries.isEmpty() || !ready.isEmpty()) {
                 jobs.addLast(behindSince);
                 IdentityHashMap<Request, List<Fetch>> cold = new IdentityHashMap<>(0);
+                Consumer<List<Request>> wayBack = reads.wayBack(delivered);
                 applier.submit(
                         entries,
                         ready,
@@ -96,7 +98,7 @@ final class Delivery {
                         cold::put,
                         (replies, stoppedAt) -> loop.execute(() -> {
                             stoppedAt.ifPresent(this::restartAfter);
-                            finish(entries, ready, replies, cold);
+                            finish(entries, ready, replies, cold, wayBack);
                         }));
             }
         }
@@ -122,21 +124,28 @@ final class Delivery {
             List<Applier.Committed> entries,
             List<Request> ready,
             List<Reply> replies,
-            IdentityHashMap<Request, List<Fetch>> cold) {
+            IdentityHashMap<Request, List<Fetch>> cold,
+            Consumer<List<Request>> wayBack) {
         // Nearly all of this is other requests' work: one alone is applied in microseconds.
         long waited = clock.nanos() - jobs.removeFirst();
         List<Request> requests = new ArrayList<>(replies.size());
         entries.forEach(committed -> requests.addAll(committed.requests()));
         requests.addAll(ready);
+        List<Request> unanswered = new ArrayList<>();
         for (int i = 0; i < requests.size(); i++) {
             Request request = requests.get(i);
             request.queued(waited);
             List<Fetch> fetches = cold.isEmpty() ? null : cold.get(request);
             if (fetches == null) {
                 backlog.reply(request, replies.get(i));
+            } else if (fetches.isEmpty()) {
+                unanswered.add(request);
             } else {
                 reads.addAfter(fetches, request);
             }
+        }
+        if (!unanswered.isEmpty()) {
+            wayBack.accept(unanswered);
         }
     }
 }

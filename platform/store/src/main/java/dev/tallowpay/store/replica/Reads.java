@@ -6,6 +6,7 @@ import dev.tallowpay.store.cold.Fetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A leader's reads, until it is safe to answer them: a follower has confirmed the leadership since they
@@ -20,6 +21,7 @@ final class Reads {
     private final TokenFloor floor;
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private List<Request> waiting = new ArrayList<>();
+    private long timesAbandoned;
 
     Reads(Raft raft, Backlog backlog, ColdRequests cold, TokenFloor floor) {
         this.floor = floor;
@@ -68,6 +70,19 @@ final class Reads {
         return ready;
     }
 
+    /** For reads that have just been taken at that index, should their job have no time for them. They then go first in the next. */
+    Consumer<List<Request>> wayBack(long index) {
+        long number = raft.confirmedReadRound();
+        long abandonedThen = timesAbandoned;
+        return unanswered -> {
+            if (timesAbandoned == abandonedThen) {
+                rounds.addFirst(new Round(number, index, unanswered));
+            } else {
+                unanswered.forEach(read -> backlog.refuse(read, Cause.UNAVAILABLE));
+            }
+        };
+    }
+
     void refuseWaiting() {
         List<Request> reads = waiting;
         waiting = new ArrayList<>();
@@ -76,6 +91,7 @@ final class Reads {
 
     /** Round numbers mean nothing outside the term that they were taken in. */
     void abandonRounds() {
+        timesAbandoned++;
         while (!rounds.isEmpty()) {
             rounds.removeFirst().reads().forEach(read -> backlog.refuse(read, Cause.UNAVAILABLE));
         }

@@ -57,6 +57,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A real replica on real sockets and files. Tests call its handler directly, leader or not, and can cut it off. */
 final class TestReplica extends ForwardingNode {
@@ -244,6 +245,17 @@ final class TestReplica extends ForwardingNode {
 
     CompletableFuture<Reply> call(Request request, Duration budget) {
         return call(request, payment(budget));
+    }
+
+    /** So many copies reach the replica in one turn of its loop. */
+    List<CompletableFuture<Reply>> callAtOnce(int copies, Request request, Flow flow) {
+        List<CompletableFuture<Reply>> replies =
+                Stream.generate(CompletableFuture<Reply>::new).limit(copies).toList();
+        loop().execute(() -> replies.forEach(reply -> {
+            var context = CallContext.of(flow, Deadline.after(TestShard.AMPLE, Clock.SYSTEM), Trace.NONE);
+            handler.join().call(new Call(context, 0, request.toByteArray()), reply::complete);
+        }));
+        return replies;
     }
 
     CompletableFuture<Reply> callWithKey(Request request, int tokenKey) {

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Said;
 import java.util.List;
 import java.util.Set;
@@ -11,19 +12,20 @@ import org.jspecify.annotations.Nullable;
 final class Slice {
     record Window(long fromUs, long toUs) {}
 
-    /** A null name, or an empty set, chooses all. A request is in {@code storeGroups} if both its parties are. */
+    /** Null, or an empty set, chooses all. A request is in {@code storeGroups} if both its parties are. */
     record Choice(
             List<Window> windows,
             Set<Kind> kinds,
             @Nullable String stream,
             @Nullable String population,
-            Set<Integer> storeGroups) {
+            Set<Integer> storeGroups,
+            @Nullable Boolean hotMerchant) {
         static Choice of(long fromUs, long toUs, Kind... kinds) {
-            return new Choice(List.of(new Window(fromUs, toUs)), Set.of(kinds), null, null, Set.of());
+            return new Choice(List.of(new Window(fromUs, toUs)), Set.of(kinds), null, null, Set.of(), null);
         }
 
         Choice from(String onlyPopulation) {
-            return new Choice(windows, kinds, stream, onlyPopulation, storeGroups);
+            return new Choice(windows, kinds, stream, onlyPopulation, storeGroups, hotMerchant);
         }
 
         double seconds() {
@@ -39,6 +41,8 @@ final class Slice {
                     return (kinds.isEmpty() || kinds.contains(story.kind))
                             && (stream == null || stream.equals(story.stream.name()))
                             && (population == null || population.equals(story.stream.population()))
+                            && (hotMerchant == null
+                                    || hotMerchant == (story.request.getCounterpart() == Names.merchant(0)))
                             && (storeGroups.isEmpty()
                                     || (storeGroups.contains(groups.of(story.request.getShopper()))
                                             && storeGroups.contains(groups.of(story.request.getCounterpart()))));

@@ -42,7 +42,13 @@ final class Thresholds {
                         .filter(spell -> spell.id().equals(threshold.during()))
                         .map(spell -> new Window(Math.max(from, spell.startUs()), Math.min(to, spell.endUs())))
                         .toList();
-        return new Choice(windows, threshold.kinds(), threshold.stream(), threshold.population(), threshold.groups());
+        return new Choice(
+                windows,
+                threshold.kinds(),
+                threshold.stream(),
+                threshold.population(),
+                threshold.groups(),
+                threshold.hotMerchant());
     }
 
     Finding judge(Threshold threshold) {
@@ -127,6 +133,9 @@ final class Thresholds {
                                 .sorted()
                                 .map(String::valueOf)
                                 .collect(joining(", ")));
+        if (threshold.hotMerchant() != null) {
+            words.add(threshold.hotMerchant() ? "at the hot merchant" : "at other merchants");
+        }
         add(words, "during ", threshold.during());
         add(words, "after ", threshold.fromS() == null ? null : number(threshold.fromS()) + " s");
         add(words, "before ", threshold.toS() == null ? null : number(threshold.toS()) + " s");

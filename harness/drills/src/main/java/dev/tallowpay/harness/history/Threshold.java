@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kinds empty for all
  * @param groups store groups that hold both parties of a request; empty for all
+ * @param hotMerchant whether only requests about the first merchant count, or only the others; null for all
  * @param during a fault's id: only requests that began while it held. For {@link Metric#RECOVERY_S},
  *     the fault to look at; null means the worst.
  * @param fromS seconds since the run's start; null for the start
@@ -23,6 +24,7 @@ public record Threshold(
         @Nullable String population,
         Set<Kind> kinds,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Integer> groups,
+        @Nullable Boolean hotMerchant,
         @Nullable String during,
         @Nullable Double fromS,
         @Nullable Double toS) {

@@ -25,7 +25,18 @@ final class ThresholdReader {
     private static Threshold threshold(
             YamlValue value, YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates, int storeGroups) {
         Fields fields = Fields.of(
-                value, "metric", "min", "max", "stream", "population", "kind", "group", "during", "from", "to");
+                value,
+                "metric",
+                "min",
+                "max",
+                "stream",
+                "population",
+                "kind",
+                "group",
+                "hot_merchant",
+                "during",
+                "from",
+                "to");
         YamlMap map = fields.map();
         Threshold.Metric metric = map.required("metric").asEnum(Threshold.Metric.class);
         requireMeasurable(map, metric, root, faults);
@@ -54,6 +65,7 @@ final class ThresholdReader {
                 map.optional("group").map(Fields::oneOrMore).orElse(List.of()).stream()
                         .map(group -> group.asInt(0, storeGroups - 1))
                         .collect(Collectors.toSet()),
+                map.optional("hot_merchant").map(YamlValue::asBoolean).orElse(null),
                 name(
                         map,
                         "during",
@@ -75,9 +87,9 @@ final class ThresholdReader {
         }
         List<String> ignored = switch (metric) {
             case RECOVERY_S, RECOVERY_999_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S ->
-                List.of("stream", "population", "kind", "group", "from", "to");
+                List.of("stream", "population", "kind", "group", "hot_merchant", "from", "to");
             case RESTARTS, SCALING_MOVES, MEMORY_GROWTH, SETTLEMENT_LAG_S, ELECTIONS, WORST_SECOND_SHARE ->
-                List.of("stream", "population", "kind", "group", "from", "to", "during");
+                List.of("stream", "population", "kind", "group", "hot_merchant", "from", "to", "during");
             default -> List.of();
         };
         for (String key : ignored) {

@@ -275,7 +275,7 @@ class TimedRunTest {
         IntStream.range(9, 20).forEach(atS -> run.checkout(atS, refused()).setShopper(stranger));
         for (Set<Integer> groups : List.of(Set.of(annsGroup), Set.of(0, 1))) {
             run.thresholds.add(
-                    new Threshold(Metric.GOOD_SHARE, 1.0, null, null, null, Set.of(), groups, null, 9.0, null));
+                    new Threshold(Metric.GOOD_SHARE, 1.0, null, null, null, Set.of(), groups, null, null, 9.0, null));
         }
 
         Report report = play(35, outageUntil(9).andThen(atS -> {
@@ -286,6 +286,17 @@ class TimedRunTest {
 
         assertThat(report.faults().getFirst().recovery999S()).isCloseTo(10.1, within(1e-9));
         assertThat(Planted.broken(report)).containsExactly("good_share in store group 0, 1 after 9 s");
+    }
+
+    @Test
+    void aThresholdCanTellTheHotMerchantFromTheOthers() throws IOException {
+        run.checkout(10, refused()).setCounterpart(Names.merchant(1));
+        for (boolean hot : List.of(true, false)) {
+            run.thresholds.add(
+                    new Threshold(Metric.GOOD_SHARE, 1.0, null, null, null, Set.of(), Set.of(), hot, null, 9.0, null));
+        }
+
+        assertThat(Planted.broken(play(25, outageUntil(9)))).containsExactly("good_share at other merchants after 9 s");
     }
 
     @Test
@@ -557,9 +568,9 @@ class TimedRunTest {
     @Test
     void checkoutsFinishOnlyWithinTheirCallersPatience() throws IOException {
         run.thresholds.add(new Threshold(
-                Metric.FINISHED_SHARE, 0.99, null, null, "ours", Set.of(), Set.of(), "stall", null, null));
+                Metric.FINISHED_SHARE, 0.99, null, null, "ours", Set.of(), Set.of(), null, "stall", null, null));
         run.thresholds.add(
-                new Threshold(Metric.P99_MS, null, 50.0, "rude", null, Set.of(), Set.of(), null, null, null));
+                new Threshold(Metric.P99_MS, null, 50.0, "rude", null, Set.of(), Set.of(), null, null, null, null));
         Report report = play(20, atS -> {
             if (atS >= 5 && atS < 9) {
                 order(atS, refused(), charged(++orders).setPlannedUs(atS < 8 ? 29_000_000 : 31_000_000));

@@ -34,6 +34,9 @@ public record Head(
         IntSupplier holder,
         long ageNanos)
         implements Arrival {
+    /** Zero would mean that the caller has not said. */
+    private static final long NO_PATIENCE_NANOS = 1;
+
     /** For a caller whom no token key has admitted. */
     public Head(
             Flow flow,
@@ -80,6 +83,25 @@ public record Head(
                 tokenKey,
                 holder,
                 nanos);
+    }
+
+    /** As if its caller could not wait for any slot. */
+    public Head withoutPatience() {
+        return new Head(
+                flow,
+                shard,
+                intention,
+                keyed,
+                endsDoubt,
+                caller,
+                arrivedAt,
+                deadline,
+                number,
+                NO_PATIENCE_NANOS,
+                ticket,
+                tokenKey,
+                holder,
+                ageNanos);
     }
 
     @Override

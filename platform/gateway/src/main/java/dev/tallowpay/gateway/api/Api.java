@@ -325,7 +325,10 @@ public final class Api implements RequestHandler {
             switch (token) {
                 case Valid valid -> {
                     exchange.tokenExpiresAtMillis = valid.expiresAtMillis();
-                    submit(attempts.open(request, target, valid, deadline, number, clock.nanos()), exchange);
+                    long now = clock.nanos();
+                    AttemptReader.Opened opened = attempts.open(request, target, valid, deadline, number, now);
+                    boolean beingShed = exchange.crowd != null && exchange.crowd.isBeingShed(now);
+                    submit(beingShed ? opened.leavingSlotsToOthers() : opened, exchange);
                 }
                 case Delayed delayed -> proceed(delayed.valid());
                 case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");

@@ -40,7 +40,14 @@ final class AttemptReader {
             Target target,
             String subject,
             @Nullable String key,
-            Head head) {}
+            Head head) {
+        /** If it is refused, it gets no slot, unless it came to one or closes a key. */
+        Opened leavingSlotsToOthers() {
+            return head.ticket() != null || head.endsDoubt()
+                    ? this
+                    : new Opened(inbound, target, subject, key, head.withoutPatience());
+        }
+    }
 
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
     Opened open(Inbound inbound, Target target, Valid token, Deadline deadline, int number, long now)

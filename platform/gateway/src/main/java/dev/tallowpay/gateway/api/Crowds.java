@@ -44,6 +44,15 @@ final class Crowds {
         private int inVain;
 
         private double credit;
+        private long shedUntil;
+
+        /**
+         * Whether it has more requests than the tiers can take and the book can hold. A retry of its own would then only
+         * displace another, so it leaves the slots to its bystanders, whatever it is refused for.
+         */
+        boolean isBeingShed(long now) {
+            return now - shedUntil < 0;
+        }
 
         /**
          * Whether a request is refused unread, since the edge would only do the same. A loop that has time reads twice what
@@ -127,6 +136,9 @@ final class Crowds {
         if (verdict.ticket() == null && verdict.reply() instanceof Reply.Refused(Cause cause)) {
             if (cause == Cause.UNFAIR) {
                 watchUntil = clock.nanos() + WATCH_NANOS;
+                if (crowd != null) {
+                    crowd.shedUntil = watchUntil;
+                }
             } else if (cause == Cause.OVERLOADED) {
                 overflowsUntil[flow.ordinal()] = clock.nanos() + HALF_LIFE_NANOS;
             }
@@ -169,6 +181,7 @@ final class Crowds {
             slot.votes = 1;
             slot.asked = 0;
             slot.inVain = 0;
+            slot.shedUntil = clock.nanos();
         }
         return null;
     }

@@ -21,7 +21,9 @@ import dev.tallowpay.store.api.Placement;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -67,12 +69,16 @@ class CrowdsTest {
     private boolean inFlood;
     private Function<Attempt, Verdict> forFlood = TestGateway::receipt;
     private final List<Outbound> bystanders = new ArrayList<>();
+    private final Set<Long> bystandersPatience = new HashSet<>();
     private final List<Outbound> flooders = new ArrayList<>();
 
     private final Edge edge = new Edge() {
         @Override
         public void submit(Attempt attempt, Consumer<Verdict> done) {
             floodRead += inFlood ? 1 : 0;
+            if (!inFlood) {
+                bystandersPatience.add(attempt.head().patienceNanos());
+            }
             done.accept(inFlood ? forFlood.apply(attempt) : TestGateway.receipt(attempt));
         }
 
@@ -196,6 +202,33 @@ class CrowdsTest {
         forFlood = TestGateway::receipt;
         settle(flood.calls);
         assertThat(flooders).extracting(Outbound::status).containsOnly(201);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCrowdThatIsBeingShedLeavesTheSlotsToItsBystanders(Flood flood) {
+        Set<Boolean> couldWait = new HashSet<>();
+        Function<Attempt, Verdict> booked = attempt -> {
+            couldWait.add(!attempt.head().equals(attempt.head().withoutPatience()));
+            return new Verdict(UNFAIR.reply(), 1, "ticket");
+        };
+        waitedNanos = 20_000_000;
+        forFlood = booked;
+        settle(flood.calls);
+        assertThat(couldWait).as("while the book has room").containsOnly(true);
+
+        forFlood = _ -> UNFAIR;
+        play(flood.calls);
+        couldWait.clear();
+        forFlood = booked;
+        play(flood.calls);
+        assertThat(couldWait).as("once it has overflowed").containsOnly(false);
+
+        play(flood.calls);
+        couldWait.clear();
+        play(flood.calls);
+        assertThat(couldWait).as("a second later").containsOnly(true);
+        assertThat(bystandersPatience).containsOnly(0L);
     }
 
     @Test

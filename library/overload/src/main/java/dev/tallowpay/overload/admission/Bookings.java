@@ -123,8 +123,9 @@ final class Bookings {
         boolean near = arrival.endsDoubt() || (kind == AttemptKind.RESENT && intention != 0) || reason == Reason.UNFAIR;
         long latest = Math.min(near ? NEAR_NANOS : HORIZON_NANOS, patience - LAST_ATTEMPT_NANOS);
         boolean repeat = kind == AttemptKind.REPEAT;
-        OptionalLong slot =
-                gone(arrival, now) || repeat ? OptionalLong.empty() : takeSlot(population, spare, latest, now);
+        OptionalLong slot = gone(arrival, now) || repeat
+                ? OptionalLong.empty()
+                : takeSlot(population, arrival.number() > 0, spare, latest, now);
         if (slot.isPresent()) {
             remember(arrival, slot);
             return new Hint(slot.getAsLong(), tickets.issue(intention, slot.getAsLong()));
@@ -180,9 +181,21 @@ final class Bookings {
         }
     }
 
-    private static OptionalLong takeSlot(Population population, SpareAccount spare, long latestNanos, long now) {
+    private static OptionalLong takeSlot(
+            Population population, boolean marked, SpareAccount spare, long latestNanos, long now) {
         long then = now + Math.max(Slots.SOONEST_NANOS, population.slots.aheadNanos(now));
-        return population.slots.take(spare.slotsPerSecond(population, then), latestNanos, now);
+        double perSecond = spare.slotsPerSecond(population, then) * (marked ? 1 : takenOver(population));
+        return population.slots.take(perSecond, latestNanos, now);
+    }
+
+    /**
+     * How many times its usual part of the callers this server has for certain, as when another is away. It gives that one's slots
+     * too. The two books may then overlap, which callers who mark their attempts must be spared: see journal/regressions-in-admission.md.
+     */
+    private static double takenOver(Population population) {
+        double own = population.demand() - MissingRequests.CHANCE * Math.sqrt(population.demand());
+        double all = Math.max(1, Math.max(population.fleetDemand(), population.steady()));
+        return Math.max(1, own / all / population.part());
     }
 
     /** Books the return of a request that came too early, outside the spare, if {@link EarlyCalls} allows that. */

@@ -34,8 +34,12 @@ final class Lines {
     private final ArrayDeque<Attempt> brief = new ArrayDeque<>();
     private final ArrayDeque<Attempt> patient = new ArrayDeque<>();
     private final ArrayDeque<Attempt> held = new ArrayDeque<>();
-    private final Overflow ofMarked = new Overflow();
-    private final Overflow ofUnmarked = new Overflow();
+
+    /** Slots and chance may turn away a sixth of these, who then need the whole line. */
+    private final Overflow ofMarked = new Overflow(0.2);
+
+    /** Retries in disguise keep their line full for half a minute, and a full line only adds to everybody's wait. */
+    private final Overflow ofUnmarked = new Overflow(0.02);
 
     Lines(SpareAccount spare) {
         this.spare = spare;
@@ -52,9 +56,9 @@ final class Lines {
 
     /** Under the ceiling, a slot takes an unmarked first attempt's place. Where those are too few, it must not cost a marked one's. */
     private boolean crowdsOut(Attempt told) {
-        return told.population.capped()
-                && !spare.unmarkedMakeRoom()
-                && held.size() > SLOT_ROOM * cutBy(ofMarked, heldRoom()) + 1;
+        boolean ofMarkedOnes = !spare.unmarkedMakeRoom() && held.size() > SLOT_ROOM * cutBy(ofMarked, heldRoom()) + 1;
+        // Only those whose dates prove them new can make the line longer than this.
+        return (told.population.capped() && ofMarkedOnes) || held.size() > MARKED_ROOM * heldRoom() + 1;
     }
 
     /** Lets an attempt that is owed wait, if it will be paid for in time. */
@@ -78,11 +82,15 @@ final class Lines {
 
     /** Lets a first attempt wait for the ceiling, if there is room. */
     boolean holds(Attempt first, long now) {
+        if (first.date.proves() && held.size() < MARKED_ROOM * heldRoom() + 2 * spare.provenRoom(first)) {
+            // Those ahead of it may be retries, so it goes past them rather than run out of time.
+            return outlastsHeld(first, now) ? held.offerLast(first) : held.offerFirst(first);
+        }
         boolean repeat = first.kind == AttemptKind.REPEAT;
         boolean marked = first.arrival.number() > 0;
         Overflow overflow = marked ? ofMarked : ofUnmarked;
         double room = cutBy(overflow, repeat ? roomAt(spare.repeatsPerSecond()) - 2 : heldRoom());
-        if (held.size() < room * (marked ? MARKED_ROOM : 1) + 2 * spare.provenRoom(first)) {
+        if (held.size() < room * (marked ? MARKED_ROOM : 1)) {
             tookIn(first);
             return outlastsHeld(first, now) && held.add(first);
         }

@@ -5,18 +5,22 @@ package dev.tallowpay.overload.admission;
  * it has waited too long to be refused if a fault comes.
  */
 final class Overflow {
-    /** Slots and chance may turn away so many for each that is taken in. First attempts then need the whole line. */
-    private static final double TOLERATED = 0.2;
+    private final double tolerated;
 
     /** Those who found the line full, beyond that. */
     private double excess;
+
+    /** @param tolerated so many may be turned away for each that is taken in */
+    Overflow(double tolerated) {
+        this.tolerated = tolerated;
+    }
 
     void turnedAway(double room) {
         excess = Math.min(2 * room, excess + 1);
     }
 
     void tookIn() {
-        excess = Math.max(0, excess - TOLERATED);
+        excess = Math.max(0, excess - tolerated);
     }
 
     /** Whether a line with twice that room would have overflowed too. */

@@ -41,13 +41,13 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 
 ## Stock and holds
 
-- K1 A product created with a stock never sells more. A checkout gets all its units or none, and a 409 names the SKU. [api]
+- K1 A product never sells more than its stock. A checkout gets all its units or none, and a 409 names the SKU. [api]
 - K2 Units of failed checkouts and of voided or expired orders return, unless a later `PUT` has set the stock. Those of refunds and partial captures do not. [api]
 - K3 A retry gets its reservation again. An unpaid one is fenced and freed after 3 s, if the shopper's shard is up. [money]
-- K4 A change of stock applies once and never passes below zero. A new limit, hold or removal spreads like a price. [api]
+- K4 A change of stock applies once and never passes below zero. Once a seller has a 200 for a stock, a removal or another hold, no later checkout escapes it, whatever becomes of pricing nodes or clocks. Earlier, it spread like a price. [api], [money]
 - K5 While a merchant's shard is down, new checkouts of its limited products get 503. [money]
 - K6 Held money cannot be spent or refunded. Exactly one capture, void or expiry ends the hold, and the shopper gets the rest. [api]
-- K7 A hold that is due cannot be captured, even before a tick. [storage-format]
+- K7 A hold that is due cannot be captured, even before a tick. An open one is captured or voided without the archive, and is not due until five minutes after an outage of the archive last turned its merchant away. [storage-format], [archive]
 - K8 A group's time never goes back, and follows its voters' median if the leader's clock is off. No promise of money or stock depends on it. Hosts' clocks need not agree. [storage-format], [deployment]
 
 ## Store

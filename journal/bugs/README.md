@@ -144,6 +144,8 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A wrong clock ended all holds, and then stopped time](record-wrong-clocks-end-or-freeze-holds.md)
 - [A top-up whose credit was lost is `unknown` for ever](shop-lost-top-up-stays-unknown.md)
 - [A settled order's refund got `order_not_settled`](shop-busy-disk-called-order-unsettled.md)
+- [A product that was created anew with a stock oversold](shop-recreated-product-oversells.md)
+- [While the archive was down, a hold could not be captured, but expired](record-archive-outage-expires-holds.md)
 - [Held units came on top of a stock that was set since](shop-held-units-top-up-a-new-stock.md)
 - [A dead group's reservations hid all others from the sweep](shop-sweep-sees-one-page.md)
 - [`accept-loss` booked nothing while format 4 was in force](shop-accept-loss-fails-in-format-4.md)

@@ -42,6 +42,11 @@ public final class Background {
         return node;
     }
 
+    /** For commands that are made from an answer which came another way. */
+    public void noEarlierThan(long timeMs) {
+        latestMs = Math.max(latestMs, timeMs);
+    }
+
     public void command(int shard, Command.Builder command, Consumer<Answer> answered, Consumer<Cause> failed) {
         command(shard, command, answered, () -> failed.accept(Cause.UNAVAILABLE), failed);
     }
@@ -105,7 +110,7 @@ public final class Background {
     }
 
     private void take(Answer answer, Consumer<Answer> answered, Consumer<Cause> failed) {
-        latestMs = Math.max(latestMs, answer.getTimeMs());
+        noEarlierThan(answer.getTimeMs());
         if (answer.hasInvalid()) {
             LOG.log(Level.ERROR, "The store turned down a {0} call: {1}", flow.label(), answer.getInvalid());
             failed.accept(Cause.UNAVAILABLE);

@@ -38,6 +38,11 @@ public final class CreditWait {
      */
     public void await(Reply.Answer answer, CallContext attempt, Consumer<Reply> done) {
         Response response = answer.as(Response.parser());
+        if (!response.hasToppedUp()) {
+            // Pricing has waited in vain. Had it said "unknown" itself, the way to this shard would look stalled.
+            done.accept(new Reply.Unknown(Cause.UNAVAILABLE));
+            return;
+        }
         SentCredit credit = response.getAwaited();
         Request request = Request.newBuilder()
                 .setCaller(credit.getPayee())

@@ -85,9 +85,13 @@ public record Exchange(
     public void writeNotingReplay(LongFunction<Success> success, Write.Builder write) {
         send(beginWrite(0).fields(Span.of(write.build().toByteArray())), bytes -> {
             Answer answer = Trusted.parse(Answer.parser(), bytes);
-            new DecisionReader(this, success.apply(answer.getDecision().getReplayed() ? answer.getTimeMs() : 0))
-                    .accept(bytes);
+            answer(success.apply(answer.getDecision().getReplayed() ? answer.getTimeMs() : 0), bytes);
         });
+    }
+
+    /** Answers with what the store has decided, for a caller of {@link #send}. */
+    public void answer(Success success, Span decided) {
+        new DecisionReader(this, success).accept(decided);
     }
 
     /** Turns this attempt down and leaves the key open. A settled key still gets its first result. */

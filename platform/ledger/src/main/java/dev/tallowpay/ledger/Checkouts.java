@@ -71,6 +71,7 @@ final class Checkouts {
     void checkOut(Exchange exchange) {
         Span order = Span.EMPTY;
         long total = 0;
+        long pricedMs = 0;
         boolean limited = false;
         int kind = Write.CHECKOUT_FIELD_NUMBER;
         Span obstacle = null;
@@ -78,6 +79,7 @@ final class Checkouts {
             switch (field.number()) {
                 case PricedCheckout.ORDER_FIELD_NUMBER -> order = field.span();
                 case PricedCheckout.EXPECTED_TOTAL_FIELD_NUMBER -> total = field.integer();
+                case PricedCheckout.PRICED_MS_FIELD_NUMBER -> pricedMs = field.integer();
                 case PricedCheckout.LIMITED_FIELD_NUMBER -> limited = true;
                 case PricedCheckout.DECLINE_FIELD_NUMBER -> {
                     kind = Write.DECLINE_FIELD_NUMBER;
@@ -97,7 +99,7 @@ final class Checkouts {
         if (limited) {
             beginTwoSteps(exchange.with(exchange.call(), reply -> endTwoSteps(exchange, reply)), paid, order);
         } else {
-            exchange.decide(paid, exchange.beginWrite(0).presentSpan(kind, obstacle != null ? obstacle : order));
+            exchange.decide(paid, exchange.beginWrite(pricedMs).presentSpan(kind, obstacle != null ? obstacle : order));
         }
     }
 
@@ -177,7 +179,9 @@ final class Checkouts {
 
     /** A reservation whose answer is lost is found again by the key's next attempt, or else by the {@link ReservationSweep}. */
     private static void askForUnits(Exchange exchange, Paid paid, Span order, Consumer<Answer> answered) {
+        long pricedMs = FieldReader.integerOf(exchange.view().operation(), PricedCheckout.PRICED_MS_FIELD_NUMBER);
         FieldWriter reserve = exchange.writer()
+                .integer(Request.AFTER_MS_FIELD_NUMBER, pricedMs)
                 .begin(Request.COMMAND_FIELD_NUMBER)
                 .begin(Command.RESERVE_FIELD_NUMBER)
                 .span(Reserve.MERCHANT_FIELD_NUMBER, Party.MERCHANT.id(paid.merchant))

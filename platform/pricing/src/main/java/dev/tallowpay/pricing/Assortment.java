@@ -1,16 +1,20 @@
 package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Exchange;
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.ProductList;
 import dev.tallowpay.domain.ProductPage;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.SentCredit;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.StockChange;
 import dev.tallowpay.domain.Success;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
+import dev.tallowpay.store.api.v4.Bar;
 import dev.tallowpay.store.api.v4.ChangePrice;
 import dev.tallowpay.store.api.v4.ChangeStock;
 import dev.tallowpay.store.api.v4.Findings;
@@ -25,9 +29,13 @@ final class Assortment {
     private static final Success REMOVED =
             new Success.Kept(Response.PRODUCT_FIELD_NUMBER, Applied.REMOVED_FIELD_NUMBER);
 
-    private Assortment() {}
+    private final BarRounds rounds;
 
-    static void put(Exchange exchange) {
+    Assortment(BarRounds rounds) {
+        this.rounds = rounds;
+    }
+
+    void put(Exchange exchange) {
         SetPrice wanted = exchange.request().getSetPrice();
         Product.Builder product = Product.newBuilder()
                 .setSku(wanted.getSku())
@@ -36,19 +44,19 @@ final class Assortment {
         if (wanted.hasStock()) {
             product.setStock(wanted.getStock());
         }
-        exchange.write(
+        edit(
+                exchange,
+                wanted.getSku(),
                 new Success.Echo(Response.PRICE_SET_FIELD_NUMBER, exchange.view()),
                 Write.newBuilder().setPutProduct(product));
     }
 
-    static void remove(Exchange exchange) {
-        exchange.write(
-                REMOVED,
-                Write.newBuilder()
-                        .setRemoveProduct(exchange.request().getRemoveProduct().getSku()));
+    void remove(Exchange exchange) {
+        String sku = exchange.request().getRemoveProduct().getSku();
+        edit(exchange, sku, REMOVED, Write.newBuilder().setRemoveProduct(sku));
     }
 
-    static void changeStock(Exchange exchange) {
+    void changeStock(Exchange exchange) {
         StockChange change = exchange.request().getChangeStock();
         if (change.hasPrice()) {
             changePrice(exchange, change);
@@ -58,14 +66,16 @@ final class Assortment {
                 .span(Product.SKU_FIELD_NUMBER, Span.of(change.getSku()))
                 .presentInteger(Product.STOCK_FIELD_NUMBER, FieldReader.integerOf(applied, Applied.STOCK_FIELD_NUMBER))
                 .end();
-        exchange.write(
+        edit(
+                exchange,
+                change.getSku(),
                 changed,
                 Write.newBuilder()
                         .setChangeStock(
                                 ChangeStock.newBuilder().setSku(change.getSku()).setChange(change.getChange())));
     }
 
-    private static void changePrice(Exchange exchange, StockChange wanted) {
+    private void changePrice(Exchange exchange, StockChange wanted) {
         ChangePrice.Builder change =
                 ChangePrice.newBuilder().setSku(wanted.getSku()).setPrice(wanted.getPrice());
         if (wanted.hasHoldS()) {
@@ -75,9 +85,34 @@ final class Assortment {
                 .setSku(wanted.getSku())
                 .setPrice(wanted.getPrice())
                 .build();
-        exchange.write(
+        edit(
+                exchange,
+                wanted.getSku(),
                 (response, _) -> response.presentSpan(Response.PRICE_SET_FIELD_NUMBER, Span.of(set.toByteArray())),
                 Write.newBuilder().setChangePrice(change));
+    }
+
+    /** The seller hears of success only once no later checkout can have the product's old stock or hold. */
+    private void edit(Exchange exchange, String sku, Success success, Write.Builder write) {
+        exchange.send(exchange.beginWrite(0).fields(Span.of(write.build().toByteArray())), decided -> {
+            long unbarredMs = FieldReader.integerOf(decided, Answer.UNBARRED_MS_FIELD_NUMBER);
+            if (unbarredMs == 0) {
+                exchange.answer(success, decided);
+                return;
+            }
+            Bar.Item item = Bar.Item.newBuilder()
+                    .setMerchant(Party.MERCHANT.id(exchange.view().caller()).text())
+                    .setSku(sku)
+                    .setBeforeMs(unbarredMs)
+                    .build();
+            rounds.bar(item, barred -> {
+                if (barred) {
+                    exchange.answer(success, decided);
+                } else {
+                    exchange.answer(Response.newBuilder().setAwaited(SentCredit.getDefaultInstance()));
+                }
+            });
+        });
     }
 
     static void read(Exchange exchange) {

@@ -12,6 +12,7 @@ import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
@@ -120,7 +121,26 @@ final class Baskets {
                 priced = withOrder(prices);
             }
             CallContext context = exchange.call().context();
-            forward(context.withDeadline(context.deadline().earlierOf(prices.useBy())), priced);
+            forward(
+                    context.withDeadline(context.deadline().earlierOf(prices.useBy())),
+                    priced,
+                    prices.afresh() ? exchange.done() : this::priceAgainIfBarred);
+        }
+
+        private void priceAgainIfBarred(Reply reply) {
+            if (reply instanceof Reply.Answer answer && isBarred(answer)) {
+                baskets.catalog.catchUp(basket);
+                baskets.catalog.readAfresh(basket, this);
+            } else {
+                exchange.done().accept(reply);
+            }
+        }
+
+        private static boolean isBarred(Reply.Answer answer) {
+            Span rejection = FieldReader.spanOf(Span.of(answer.body()), Response.REJECTION_FIELD_NUMBER);
+            return FieldReader.integerOf(rejection, Rejection.REASON_FIELD_NUMBER)
+                            == Rejection.Reason.PRICES_UNAVAILABLE_VALUE
+                    && new FieldReader(rejection).seek(Rejection.SUBJECT_FIELD_NUMBER);
         }
 
         /**
@@ -144,7 +164,10 @@ final class Baskets {
         }
 
         private void reject(Rejection rejection) {
-            forward(exchange.call().context(), withObstacle(PricedCheckout.REJECTION_FIELD_NUMBER, rejection));
+            forward(
+                    exchange.call().context(),
+                    withObstacle(PricedCheckout.REJECTION_FIELD_NUMBER, rejection),
+                    exchange.done());
         }
 
         private FieldWriter withOrder(Lookup.Prices prices) {
@@ -152,7 +175,8 @@ final class Baskets {
             Span reference = FieldReader.spanOf(asked, Checkout.REFERENCE_FIELD_NUMBER);
             long clearCart = FieldReader.integerOf(asked, Checkout.CLEAR_CART_FIELD_NUMBER);
             return OrderWriter.whole(begin(), basket, prices, reference, clearCart)
-                    .integer(PricedCheckout.LIMITED_FIELD_NUMBER, prices.terms().limited() ? 1 : 0);
+                    .integer(PricedCheckout.LIMITED_FIELD_NUMBER, prices.terms().limited() ? 1 : 0)
+                    .integer(PricedCheckout.PRICED_MS_FIELD_NUMBER, prices.copiedMs());
         }
 
         private FieldWriter withObstacle(int field, MessageLite obstacle) {
@@ -166,9 +190,9 @@ final class Baskets {
                     .integer(PricedCheckout.EXPECTED_TOTAL_FIELD_NUMBER, expectedTotal);
         }
 
-        private void forward(CallContext context, FieldWriter priced) {
+        private void forward(CallContext context, FieldWriter priced, Consumer<Reply> done) {
             baskets.ledger.call(
-                    new Call(context, exchange.call().shard(), priced.end().finish()), exchange.done());
+                    new Call(context, exchange.call().shard(), priced.end().finish()), done);
         }
     }
 }

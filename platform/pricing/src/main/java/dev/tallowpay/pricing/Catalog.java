@@ -115,6 +115,14 @@ final class Catalog {
                         () -> lookElsewhere(slot, shard, waits, more -> lookUp(basket, slot, more, done), done));
     }
 
+    /** The copy has been found to be behind. Its next checkouts would be turned back too. */
+    void catchUp(BasketView basket) {
+        PriceFeed feed =
+                requireNonNull(shelves.get(routing.shardOfSlot(slotOf(basket)))).feed();
+        feed.wanted();
+        feed.pollIfDue();
+    }
+
     /** From a read made after this call. */
     void readAfresh(BasketView basket, Consumer<Lookup> done) {
         startPolling();

@@ -29,11 +29,14 @@ final class Coverage {
         if (!whereabouts.equals(lastHeard)) {
             routing.learn(whereabouts);
             lastHeard = whereabouts;
-            lastOpen = Placement.parse(whereabouts.getPlacement())
-                    .slotsOf(shard)
-                    .minus(Slots.parse(whereabouts.getFrozen()));
+            lastOpen = openOn(shard, whereabouts);
         }
         return lastOpen;
+    }
+
+    /** By that shard's own answer. */
+    static Slots openOn(int shard, Whereabouts whereabouts) {
+        return Placement.parse(whereabouts.getPlacement()).slotsOf(shard).minus(Slots.parse(whereabouts.getFrozen()));
     }
 
     boolean includes(int slot) {

@@ -15,9 +15,9 @@ sealed interface Lookup {
      * @param each in the order asked for
      * @param asOf none of these had been replaced at this instant. It is when a read was sent, not
      *     when it was answered: an answer may have spent any time in a frozen node's socket.
-     * @param afresh whether they were read from the store after they were asked for
+     * @param copiedMs the time of the merchant's shard at which their copy was confirmed; 0 if they were read afresh
      */
-    record Prices(long[] each, Terms terms, long asOf, boolean afresh) implements Lookup {
+    record Prices(long[] each, Terms terms, long asOf, long copiedMs) implements Lookup {
         /** The promise is that a price replaced longer ago than this is never used. */
         private static final Duration PROMISE = Duration.ofSeconds(30);
 
@@ -26,6 +26,11 @@ sealed interface Lookup {
 
         static boolean tooOld(long asOf, Loop loop) {
             return loop.roughClock().nanos() - asOf > MAX_AGE.toNanos() || loop.missedTimeSince(asOf);
+        }
+
+        /** Whether they were read from the store after they were asked for. */
+        boolean afresh() {
+            return copiedMs == 0;
         }
 
         /** A write at these prices must reach the log by then, whatever its caller's deadline. */

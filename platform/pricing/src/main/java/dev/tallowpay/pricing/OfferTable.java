@@ -40,7 +40,7 @@ final class OfferTable {
     }
 
     /** Null if any is missing. */
-    Lookup.@Nullable Prices find(BasketView basket, long asOf) {
+    Lookup.@Nullable Prices find(BasketView basket, long asOf, long copiedMs) {
         long[] each = new long[basket.lines().size()];
         Terms terms = Terms.NONE;
         for (int i = 0; i < each.length; i++) {
@@ -55,7 +55,7 @@ final class OfferTable {
                 return null;
             }
         }
-        return new Lookup.Prices(each, terms, asOf, false);
+        return new Lookup.Prices(each, terms, asOf, copiedMs);
     }
 
     /** @param admit whether to add the product if it is not held; one that is held is always updated */

@@ -43,6 +43,10 @@ final class PriceCopy {
 
     private long begunAt;
     private long asOf;
+
+    /** The shard's own time at an answer that showed it no further than this copy. Shards that bar old terms go by this. */
+    private long confirmedMs;
+
     private Offer prefetchedThrough = START;
     private boolean prefetchedAll;
 
@@ -59,7 +63,7 @@ final class PriceCopy {
         if (!coverage.includes(slot) || Lookup.Prices.tooOld(asOf, loop)) {
             return null;
         }
-        return offers.find(basket, asOf);
+        return offers.find(basket, asOf, Math.max(1, confirmedMs));
     }
 
     /** False until the first read: there is nothing to keep up to date. */
@@ -98,8 +102,8 @@ final class PriceCopy {
     }
 
     /** Takes the answer to a poll from {@link #position}. */
-    void follow(Offers changes, long sentAt) {
-        cover(openIn(changes.getWhereabouts()), sentAt, !changes.getMore());
+    void follow(Offers changes, long sentAt, long shardMs) {
+        cover(openIn(changes.getWhereabouts()), sentAt, shardMs, !changes.getMore());
         boolean reset = ahead.disprovedBy(changes, sentAt);
         if (reset) {
             offers.clear();
@@ -115,7 +119,7 @@ final class PriceCopy {
         position = changes.getPosition();
         mark = changes.getMark();
         if (!changes.getMore()) {
-            confirm(sentAt);
+            confirm(sentAt, shardMs);
         }
     }
 
@@ -123,15 +127,16 @@ final class PriceCopy {
      * Whether offers read at this position may be kept. If the feed has overtaken the read, it may have
      * passed a change to one of them, and would never correct it.
      */
-    boolean accepts(long readPosition, long readMark, Slots open, long sentAt) {
-        cover(open, sentAt, !started() || readPosition <= position);
+    boolean accepts(long readPosition, long readMark, Slots open, long sentAt, long shardMs) {
+        cover(open, sentAt, shardMs, !started() || readPosition <= position);
         if (!started()) {
             position = readPosition;
             mark = readMark;
             begunAt = loop.nanos();
             asOf = sentAt;
+            confirmedMs = shardMs;
         } else if (readPosition == position && readMark == mark) {
-            confirm(sentAt);
+            confirm(sentAt, shardMs);
         }
         noteRead(readPosition, readMark);
         return readPosition >= position;
@@ -217,8 +222,10 @@ final class PriceCopy {
      * Every answer that moves {@code asOf} passes here first, and none that was asked for earlier has a say. A copy that is
      * behind gains no slot, for the changes that it lacks may say that the slot has been away.
      */
-    private void cover(Slots open, long sentAt, boolean caughtUp) {
+    private void cover(Slots open, long sentAt, long shardMs, boolean caughtUp) {
         if (!started() || sentAt - asOf >= 0) {
+            // Answers can overtake each other, and these slots may have left since this one.
+            confirmedMs = Math.min(confirmedMs, shardMs);
             coverage.become(caughtUp ? open : coverage.within(open));
         }
     }
@@ -227,9 +234,10 @@ final class PriceCopy {
         return Placement.slotOf(Party.MERCHANT.subject(offer.getMerchant()));
     }
 
-    private void confirm(long sentAt) {
-        if (sentAt - asOf > 0) {
+    private void confirm(long sentAt, long shardMs) {
+        if (sentAt - asOf >= 0) {
             asOf = sentAt;
+            confirmedMs = shardMs;
         }
     }
 }

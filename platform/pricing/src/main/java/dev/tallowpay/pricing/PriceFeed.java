@@ -4,7 +4,7 @@ import dev.tallowpay.domain.Background;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Tail;
-import dev.tallowpay.store.api.v4.Findings;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Offers;
 import dev.tallowpay.store.api.v4.Query;
 import java.time.Duration;
@@ -57,7 +57,7 @@ final class PriceFeed {
         sentAt = clock.nanos();
         Tail.Builder tail =
                 Tail.newBuilder().setAfter(copy.position()).setMark(copy.mark()).setLimit(StoreLimits.PAGE_ITEMS);
-        store.query(shard, Query.newBuilder().setTail(tail), this::answered, _ -> unanswered());
+        store.ask(shard, Query.newBuilder().setTail(tail), this::answered, _ -> unanswered());
     }
 
     /** Also if the shard has lost history, and so confirms nothing. */
@@ -66,11 +66,15 @@ final class PriceFeed {
         failed = true;
     }
 
-    private void answered(Findings findings) {
-        Offers changes = findings.getOffers();
+    private void answered(Answer answer) {
+        if (!answer.hasFindings()) {
+            unanswered();
+            return;
+        }
+        Offers changes = answer.getFindings().getOffers();
         polling = false;
         failed = false;
-        copy.follow(changes, sentAt);
+        copy.follow(changes, sentAt, answer.getTimeMs());
         if (changes.getMore()) {
             poll();
         }

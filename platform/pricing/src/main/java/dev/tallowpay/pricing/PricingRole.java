@@ -21,6 +21,7 @@ public final class PricingRole implements Role {
     private final Catalog catalog;
     private final Baskets baskets;
     private final Carts carts;
+    private final Assortment assortment;
 
     private PricingRole(Node node, Routing routing, PricingSettings settings) {
         this.node = node;
@@ -28,6 +29,7 @@ public final class PricingRole implements Role {
         catalog = new Catalog(node, routing, settings);
         baskets = new Baskets(node, catalog, ledger);
         carts = new Carts(catalog);
+        assortment = new Assortment(new BarRounds(node, routing));
     }
 
     public static Role start(Node node, byte[] clusterSecret) {
@@ -57,9 +59,9 @@ public final class PricingRole implements Role {
         switch (operation) {
             case QUOTE -> baskets.quote(exchange);
             case CHECKOUT -> baskets.checkout(exchange);
-            case SET_PRICE -> Assortment.put(exchange);
-            case REMOVE_PRODUCT -> Assortment.remove(exchange);
-            case CHANGE_STOCK -> Assortment.changeStock(exchange);
+            case SET_PRICE -> assortment.put(exchange);
+            case REMOVE_PRODUCT -> assortment.remove(exchange);
+            case CHANGE_STOCK -> assortment.changeStock(exchange);
             case READ_PRODUCT -> Assortment.read(exchange);
             case LIST_PRODUCTS -> Assortment.list(exchange);
             case SET_CART_LINE -> carts.set(exchange);

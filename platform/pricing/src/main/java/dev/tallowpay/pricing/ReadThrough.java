@@ -5,8 +5,8 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.CatalogQuery;
-import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.Offer;
 import dev.tallowpay.store.api.v4.Query;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -99,12 +99,16 @@ final class ReadThrough {
         }
         long sentAt = loop.nanos();
         reads.inc();
-        store.query(
+        store.ask(
                 shard,
                 Query.newBuilder().setCatalog(query),
-                findings -> {
-                    Slots open = copy.openIn(findings.getCatalog().getWhereabouts());
-                    Map<String, Offer> prices = absorb(findings, open, prefetchAfter, sentAt);
+                answer -> {
+                    if (!answer.hasFindings()) {
+                        fail(served, new Lookup.Lost());
+                        return;
+                    }
+                    Slots open = copy.openIn(answer.getFindings().getCatalog().getWhereabouts());
+                    Map<String, Offer> prices = absorb(answer, open, prefetchAfter, sentAt);
                     for (Waiter waiter : served) {
                         if (open.contains(waiter.slot())) {
                             waiter.done().accept(lookUp(waiter.products(), prices, sentAt));
@@ -114,7 +118,6 @@ final class ReadThrough {
                     }
                     next();
                 },
-                () -> fail(served, new Lookup.Lost()),
                 cause -> fail(served, new Lookup.Failed(shard, cause)));
     }
 
@@ -136,9 +139,9 @@ final class ReadThrough {
         }
     }
 
-    private Map<String, Offer> absorb(Findings findings, Slots open, @Nullable Offer prefetchAfter, long sentAt) {
-        var read = findings.getCatalog();
-        boolean keep = copy.accepts(read.getChangesPosition(), read.getChangesMark(), open, sentAt);
+    private Map<String, Offer> absorb(Answer answer, Slots open, @Nullable Offer prefetchAfter, long sentAt) {
+        var read = answer.getFindings().getCatalog();
+        boolean keep = copy.accepts(read.getChangesPosition(), read.getChangesMark(), open, sentAt, answer.getTimeMs());
         Map<String, Offer> found = new HashMap<>();
         for (Offer offer : read.getFoundList()) {
             found.put(ProductName.of(offer).text(), offer);
@@ -166,6 +169,6 @@ final class ReadThrough {
             prices[i] = offer.getPrice();
             terms = terms.with(offer);
         }
-        return new Lookup.Prices(prices, terms, sentAt, true);
+        return new Lookup.Prices(prices, terms, sentAt, 0);
     }
 }

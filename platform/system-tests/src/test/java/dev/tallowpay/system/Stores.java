@@ -12,6 +12,7 @@ import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -76,10 +77,15 @@ record Stores(TestCluster cluster) {
         tellLeader("seal");
     }
 
-    private void tellLeader(String word) {
-        Eventually.until("a leader to " + word, () -> {
+    /** Returns once the group has done what was due by then. */
+    void passTimeTo(Instant time) {
+        tellLeader("tick", Long.toString(time.toEpochMilli() + 1));
+    }
+
+    private void tellLeader(String... words) {
+        Eventually.until("a leader to " + words[0], () -> {
             try (ConsoleClient leader = new Consoles(control()).connect(cluster.leader(0), Duration.ofSeconds(10))) {
-                leader.ask(word);
+                leader.ask(words);
                 return true;
             } catch (IOException deposed) {
                 return false;

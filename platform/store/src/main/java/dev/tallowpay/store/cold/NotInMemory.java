@@ -22,6 +22,10 @@ public final class NotInMemory extends RuntimeException {
         return fetches;
     }
 
+    public boolean needsArchive() {
+        return fetches.stream().anyMatch(fetch -> fetch.kind() == Fetch.Kind.ARCHIVED);
+    }
+
     /** For a thread that may wait for the disk: runs the fetches itself until the question has its answer. */
     public static <T> T await(Supplier<T> question) {
         while (true) {

@@ -55,6 +55,10 @@ public record CommandFetches(
                                 merchant(command.getFence().getMerchant())),
                         fetches);
             case DELIVER -> deliver(command.getDeliver(), fetches);
+            case BARRED ->
+                command.getBarred()
+                        .getItemsList()
+                        .forEach(item -> row(Restrictions.rowOf(merchant(item.getMerchant()), item.getSku()), fetches));
             case TICK -> fetches.addAll(upkeep.fetches());
             case MOVE -> fetches.addAll(moves.fetchesFor(command.getMove()));
             default -> {}
@@ -85,10 +89,10 @@ public record CommandFetches(
                 byte[] row = OpenHolds.rowOf(owner, requireNonNull(Recall.orderOf(write)));
                 fetches.add(new Fetch(Fetch.Kind.RECORD, () -> holds.fetch(row)));
             }
-            case CHANGE_STOCK -> product(owner, write.getChangeStock().getSku(), fetches);
-            case CHANGE_PRICE -> product(owner, write.getChangePrice().getSku(), fetches);
-            case PUT_PRODUCT -> product(owner, write.getPutProduct().getSku(), fetches);
-            case REMOVE_PRODUCT -> product(owner, write.getRemoveProduct(), fetches);
+            case CHANGE_STOCK -> edit(owner, write.getChangeStock().getSku(), fetches);
+            case CHANGE_PRICE -> edit(owner, write.getChangePrice().getSku(), fetches);
+            case PUT_PRODUCT -> edit(owner, write.getPutProduct().getSku(), fetches);
+            case REMOVE_PRODUCT -> edit(owner, write.getRemoveProduct(), fetches);
             case ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> row(StorageKeys.row(owner, RowKind.EDITS), fetches);
             default -> {}
         }
@@ -119,6 +123,11 @@ public record CommandFetches(
     private void payment(byte[] payer, byte[] payee, List<Fetch> fetches) {
         row(payer, fetches);
         row(payee, fetches);
+    }
+
+    private void edit(byte[] merchant, String sku, List<Fetch> fetches) {
+        product(merchant, sku, fetches);
+        row(Restrictions.rowOf(merchant, sku), fetches);
     }
 
     private void product(byte[] merchant, String sku, List<Fetch> fetches) {

@@ -3,10 +3,13 @@ package dev.tallowpay.store.commands;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.Detach;
 import dev.tallowpay.store.api.v4.Fence;
+import dev.tallowpay.store.api.v4.MoveAnswer;
+import dev.tallowpay.store.api.v4.MoveStep;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Rejection;
@@ -91,7 +94,7 @@ public final class Commands {
         try {
             holdings.requireOpen(checkout.shopper());
             changing();
-            return parts.checkouts.tryToMake(checkout);
+            return !parts.bars.stop(checkout) && parts.checkouts.tryToMake(checkout);
         } catch (NotHere e) {
             return false;
         }
@@ -136,7 +139,14 @@ public final class Commands {
         Command command = request.getCommand();
         switch (command.getKindCase()) {
             case WRITE -> answer.mergeFrom(write(request));
-            case RESERVE -> answer.mergeFrom(reserve(command.getReserve()));
+            case RESERVE -> answer.mergeFrom(reserve(command.getReserve(), request.getAfterMs()));
+            case BAR -> {
+                parts.bars.raise(RequestChecks.check(command.getBar(), step.timeMs()));
+                changing();
+                answer.setBarred(holdings.describe());
+            }
+            case BARRED -> parts.restrictions.forget(RequestChecks.check(command.getBarred(), step.timeMs()));
+            case REPRIEVE -> parts.reprieves.grant(command.getReprieve());
             case FENCE -> fence(request);
             case DELIVER -> {
                 step.setOpeningCredit(request.getOpeningCredit());
@@ -170,7 +180,7 @@ public final class Commands {
                     changing();
                 }
                 long handedOver = holdings.handedOver();
-                answer.setMove(parts.moves.make(command.getMove(), answered, parts.links.lostHistory()));
+                answer.setMove(move(command.getMove(), answered));
                 appliedAWrite |= holdings.handedOver() != handedOver && !parts.links.lostHistory();
                 if (holdings.takeReturn()) {
                     parts.published.voidCopies();
@@ -185,6 +195,16 @@ public final class Commands {
             }
             case KIND_NOT_SET -> throw new InvalidRequest("not a command");
         }
+    }
+
+    /** Slots are frozen before they are granted, so they take along every bar that was answered for them. */
+    private MoveAnswer move(MoveStep move, boolean answered) {
+        MoveAnswer.Builder answer = parts.moves.make(move, answered, parts.links.lostHistory()).toBuilder();
+        parts.bars.raiseAll(Math.min(move.getTake().getBarredBeforeMs(), step.timeMs()));
+        if (!answer.getShipment().getGranted().isEmpty()) {
+            answer.getShipmentBuilder().setBarredBeforeMs(parts.bars.latestMs());
+        }
+        return answer.build();
     }
 
     private void detach(Detach detach) {
@@ -217,16 +237,28 @@ public final class Commands {
         step.setOpeningCredit(request.getOpeningCredit());
         step.proposeEpoch(write.getEpoch());
         parts.load.count(owner);
-        return parts.writes.decide(owner, write, sealed);
+        return parts.restrictions.watch(
+                owner, write, () -> parts.writes.decide(owner, unlessBarred(write, request.getAfterMs()), sealed));
     }
 
-    private Answer reserve(Reserve reserve) {
+    /** A checkout that has a reservation passed the bars when that was made. */
+    private Write unlessBarred(Write write, long pricedMs) {
+        Checkout checkout = write.getCheckout();
+        Rejection barred = write.hasCheckout() && checkout.getReservation() == 0
+                ? parts.bars.objectionTo(checkout.getMerchant(), checkout.getLinesList(), pricedMs)
+                : null;
+        return barred == null ? write : write.toBuilder().setReject(barred).build();
+    }
+
+    private Answer reserve(Reserve reserve, long pricedMs) {
         RequestChecks.check(reserve);
         byte[] merchant = holdings.requireOpen(Parties.keyOf(Names.merchant(reserve.getMerchant())));
         changing();
-        return parts.links.lostHistory()
-                ? Answers.rejected(Rejection.Reason.HISTORY_LOST)
-                : parts.stock.reserve(merchant, reserve);
+        if (parts.links.lostHistory()) {
+            return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+        }
+        Rejection barred = parts.bars.objectionTo(reserve.getMerchant(), reserve.getLinesList(), pricedMs);
+        return barred == null ? parts.stock.reserve(merchant, reserve) : Answers.rejected(barred);
     }
 
     private void fence(Request request) {

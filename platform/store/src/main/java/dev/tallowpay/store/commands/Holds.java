@@ -1,15 +1,18 @@
 package dev.tallowpay.store.commands;
 
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Capture;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.Parties;
@@ -52,16 +55,21 @@ public record Holds(OpenHolds open, Shelves shelves, Notices notices, Step step)
     /** A hold that is due ends here, so that no answer depends on when the next tick comes. */
     private Answer ifHeld(Party merchant, OrderId id, SealedOrder order, Function<HoldRecord, Answer> ending) {
         HoldRecord hold = open.get(StorageKeys.owner(merchant), id);
-        if (hold.hasOrder() && hold.getExpiresMs() > step.timeMs()) {
+        if (hold.hasOrder() && !open.isDue(StorageKeys.owner(merchant), hold)) {
             Rejection.Reason obstacle = notices.obstacleTo(StorageKeys.owner(Names.shopper(id.getShopper())));
             return obstacle == null ? ending.apply(hold) : Answers.rejected(obstacle);
         }
         if (hold.hasOrder()) {
             expire(merchant, hold);
         }
-        return order.sale() == null
-                ? Answers.rejected(Rejection.Reason.ORDER_NOT_SETTLED)
-                : Answers.declined(Decline.Reason.HOLD_ENDED);
+        return order.sale() != null || (step.format() >= KnownCommands.REPRIEVE_FORMAT && wasHeld(hold, order))
+                ? Answers.declined(Decline.Reason.HOLD_ENDED)
+                : Answers.rejected(Rejection.Reason.ORDER_NOT_SETTLED);
+    }
+
+    /** A leader that takes a hold for open does not fetch its sale from the archive. */
+    private static boolean wasHeld(HoldRecord hold, SealedOrder order) {
+        return hold.hasOrder() || order.events().stream().map(Event::getEntry).anyMatch(SaleLines::endsHold);
     }
 
     private void expire(Party merchant, HoldRecord hold) {

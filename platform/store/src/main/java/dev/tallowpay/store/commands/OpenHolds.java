@@ -1,5 +1,7 @@
 package dev.tallowpay.store.commands;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
@@ -8,8 +10,12 @@ import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Units;
+import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
+import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.rows.Rows;
 import dev.tallowpay.store.table.Records;
@@ -33,8 +39,10 @@ public final class OpenHolds {
     private final Table table;
     private final Holdings holdings;
     private final GroupRecord.Builder group;
+    private final Reprieves reprieves;
 
-    public OpenHolds(Rows rows, Table table, Holdings holdings, GroupRecord.Builder group) {
+    public OpenHolds(Rows rows, Table table, Holdings holdings, GroupRecord.Builder group, Reprieves reprieves) {
+        this.reprieves = reprieves;
         this.rows = rows;
         this.table = table;
         this.holdings = holdings;
@@ -50,6 +58,17 @@ public final class OpenHolds {
         return rows.get(HoldRecord.parser(), rowOf(merchant, order));
     }
 
+    boolean isDue(byte[] merchant, HoldRecord hold) {
+        return reprieves.isDue(merchant, hold);
+    }
+
+    /** For any thread: whether the write would end a hold that was open at the last flush. It may throw {@link NotInMemory}. */
+    public boolean mayEndOne(Write write) {
+        return (write.hasCapture() || write.hasVoidHold())
+                && table.database()
+                        .hasCached(rowOf(Parties.keyOf(write.getOwner()), requireNonNull(Recall.orderOf(write))));
+    }
+
     /** An order that an accepted loss has let pay again adds to its hold. */
     void open(byte[] merchant, Entry sale, List<Units> units) {
         OrderId order = OrderId.newBuilder()
@@ -63,6 +82,7 @@ public final class OpenHolds {
                         .setOrder(order)
                         .setAmount(earlier.getAmount() + sale.getHeldChange())
                         .setExpiresMs(sale.getTimeMs() + 1_000 * Integer.toUnsignedLong(sale.getHoldS()))
+                        .setSoldMs(group.getFormat() < KnownCommands.REPRIEVE_FORMAT ? 0 : sale.getTimeMs())
                         .addAllUnits(units)
                         .build());
     }
@@ -108,10 +128,12 @@ public final class OpenHolds {
             if (!hold.hasOrder() || hold.getExpiresMs() > now || holdings.hasLeft(row)) {
                 continue;
             }
-            if (holdings.isOpen(row)) {
+            if (!holdings.isOpen(row)) {
+                enqueue(now + PUT_OFF_MILLIS, row, hold.getOrder());
+            } else if (isDue(row, hold)) {
                 expire.accept(StorageKeys.ownerOf(row), hold);
             } else {
-                enqueue(now + PUT_OFF_MILLIS, row, hold.getOrder());
+                enqueue(reprieves.dueMs(row, hold), row, hold.getOrder());
             }
         }
         return more;
@@ -133,6 +155,7 @@ public final class OpenHolds {
         HoldRecord hold = Records.parse(HoldRecord.parser(), rows.fetch(row));
         byte[] merchant = StorageKeys.ownerOf(row);
         rows.fetchIfCold(merchant);
+        rows.fetchIfCold(Reprieves.rowOf(merchant));
         rows.fetchIfCold(StorageKeys.owner(Names.shopper(hold.getOrder().getShopper())));
         hold.getUnitsList().forEach(units -> rows.fetchIfCold(Shelves.rowOf(merchant, units.getSku())));
     }

@@ -43,6 +43,8 @@ public final class Parts {
     public final Reservations reservations;
     public final Stock stock;
     public final Recounts recounts;
+    public final Restrictions restrictions;
+    public final OpenHolds openHolds;
     public final Recall recall;
     public final Past past;
     public final Keys keys;
@@ -57,6 +59,8 @@ public final class Parts {
     final Inbox inbox;
     final Notices notices;
     final Fences fences;
+    final Bars bars;
+    final Reprieves reprieves;
     final Writes writes;
     final Checkouts checkouts;
 
@@ -85,30 +89,33 @@ public final class Parts {
         reservations = new Reservations(table, record);
         stock = new Stock(shelves, reservations, step);
         recounts = new Recounts(holdings, table, stock, step);
-        OpenHolds open = new OpenHolds(rows, table, holdings, record);
+        restrictions = new Restrictions(rows, shelves, holdings, step);
+        bars = new Bars(table, record);
+        reprieves = new Reprieves(rows, holdings, record);
+        openHolds = new OpenHolds(rows, table, holdings, record, reprieves);
 
         Postings postings = new Postings(accounts, recent, effects, step, load);
-        notices = new Notices(holdings, outbox, postings, stock, open, step, new FieldWriter());
+        notices = new Notices(holdings, outbox, postings, stock, openHolds, step, new FieldWriter());
         fences = new Fences(rows, notices, record);
         Payments payments = new Payments(postings, notices, fences, carts);
-        Holds holds = new Holds(open, shelves, notices, step);
+        Holds holds = new Holds(openHolds, shelves, notices, step);
         inbox = new Inbox(holdings, record, notices, links, outbox);
         writes = new Writes(keys, recent, payments, holds, shelves, links);
         checkouts = new Checkouts(holdings, rows, recall, keys, payments, step);
 
         Unloading unloading = new Unloading(
-                holdings, table, new MovedRows(rows, keys.expiring(), reservations, open), history, recent);
+                holdings, table, new MovedRows(rows, keys.expiring(), reservations, openHolds), history, recent);
         moves = new Moves(
                 new Departures(holdings, step, slots -> new Cargo(slots, table, reservations::save, history)),
                 new Imports(holdings, table, unloading),
                 unloading,
                 reopened -> {
                     recounts.doubt(reopened);
-                    open.queueAgain(reopened);
+                    openHolds.queueAgain(reopened);
                     published.voidCopies();
                 });
         upkeep = new Upkeep(holds, reservations, keys.expiring(), unloading, step);
-        fetches = new CommandFetches(rows, holdings, keys.expiring(), open, upkeep, moves);
+        fetches = new CommandFetches(rows, holdings, keys.expiring(), openHolds, upkeep, moves);
     }
 
     /** Part of an old copy of slots, whose limited products are therefore in doubt. */

@@ -32,6 +32,12 @@ public final class KnownCommands {
     /** From this one on, a credit's entry says when it arrived. */
     public static final int TRANSIT_FORMAT = 6;
 
+    /** From this one on, a product's old terms are barred before its seller hears of new ones. */
+    public static final int BARS_FORMAT = 6;
+
+    /** From this one on, an outage of the archive can put off the expiry of holds. */
+    public static final int REPRIEVE_FORMAT = 6;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 6;
 
@@ -103,6 +109,11 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_6 = """
+            Command 17 18 19
+            Bar 1 2
+            Bar.Item 1 2 3
+            Shipment 13
+            Reprieve 1 2
             """;
 
     public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6));

@@ -117,7 +117,9 @@ public final class Queries {
 
     private Answer ifSettled(Write write) {
         SettledKey settled = key(write.getOwner(), write.getKey().getText());
-        return settled == null ? Answers.rejected(Rejection.Reason.HISTORY_LOST) : Keys.replay(settled, write);
+        return settled == null
+                ? Answers.rejected(Rejection.Reason.HISTORY_LOST)
+                : parts.restrictions.addTo(Keys.replay(settled, write), write);
     }
 
     private @Nullable SettledKey key(Party party, Text key) {

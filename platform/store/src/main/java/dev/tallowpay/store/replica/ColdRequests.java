@@ -50,6 +50,7 @@ final class ColdRequests {
     private final Counter counter;
     private final Map<Lane, Watched> lanes = new EnumMap<>(Lane.class);
     private final IdentityHashMap<Request, CompletableFuture<Fetchers.Outcome>> waiting = new IdentityHashMap<>();
+    private Consumer<byte[]> withoutArchive = _ -> {};
     private boolean closed;
     private @Nullable Runnable onDrained;
 
@@ -71,6 +72,11 @@ final class ColdRequests {
         }
     }
 
+    /** The listener is given each request that the archive did not answer in time. */
+    void onWithoutArchive(Consumer<byte[]> listener) {
+        withoutArchive = listener;
+    }
+
     /** Gives the request, which the backlog has admitted, to {@code next} after the fetches; or else replies to it. */
     void await(Request request, boolean write, List<Fetch> fetches, Consumer<Request> next) {
         if (closed) {
@@ -81,6 +87,9 @@ final class ColdRequests {
         Fetchers fetchers = Objects.requireNonNull(lanes.get(lane)).fetchers();
         if (!fetchers.takesMore()) {
             counter.labelValues(lane.label(), "refused").inc();
+            if (lane == Lane.ARCHIVE) {
+                withoutArchive.accept(request.body());
+            }
             backlog.reply(
                     request,
                     switch (lane) {
@@ -95,6 +104,12 @@ final class ColdRequests {
         waiting.put(request, fetching);
         if (lane == Lane.ARCHIVE) {
             loop.after(write ? ARCHIVE_WAIT_OF_A_WRITE : ARCHIVE_WAIT_OF_A_READ, () -> giveUp(request, fetching));
+            // It is cancelled if the request ends first, for whatever reason.
+            var _ = fetching.whenComplete((outcome, cancelled) -> {
+                if (cancelled != null || outcome.failed()) {
+                    loop.execute(() -> withoutArchive.accept(request.body()));
+                }
+            });
         }
         // Not thenAcceptAsync, which would keep a failure from the loop's own handler.
         fetching.thenAccept(outcome -> loop.execute(() -> {

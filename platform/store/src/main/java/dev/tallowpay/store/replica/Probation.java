@@ -62,6 +62,7 @@ final class Probation implements Service {
     private final ForgottenTerms forgottenTerms;
     private final MarkCheck markCheck;
     private final Supplier<Position> logEnd;
+    private final KeptOut keptOut;
 
     /** A leader that had the whole history once keeps it for its term. */
     private long trustedTerm;
@@ -92,6 +93,7 @@ final class Probation implements Service {
         this.state = state;
         this.replica = replica;
         this.logEnd = logEnd;
+        keptOut = new KeptOut(node.loop());
         markCheck = new MarkCheck(raft, watermark, archivedMarks);
         restarts = new Restarts(self, new SecureRandom().nextLong() | 1);
         forgottenTerms = new ForgottenTerms(raft, self, watermark);
@@ -128,7 +130,14 @@ final class Probation implements Service {
         return annotated.build();
     }
 
+    KeptOut keptOut() {
+        return keptOut;
+    }
+
     void tick() {
+        if (lacksArchive()) {
+            keptOut.noteAll();
+        }
         if (open.getAsBoolean() && markCheck.archiveIsDue() && trusted()) {
             markCheck.archiveMark();
         } else if (awaitsArchive() || lacksArchive()) {
@@ -193,6 +202,9 @@ final class Probation implements Service {
 
     @Override
     public void call(Call call, Consumer<Reply> done) {
+        if (!keptOut.isEmpty() && open.getAsBoolean() && trusted()) {
+            keptOut.logWith(replica, call.shard());
+        }
         if (!inDoubt()
                 && !lacksWatermark()
                 && !withholdsPrices(call)
@@ -251,8 +263,18 @@ final class Probation implements Service {
             // It would wait for ever to compare with a group that has been closed.
             case DETACH -> replica.call(call, done);
             case RESERVE, PROBE -> done.accept(withheld(call));
-            case FENCE, FENCE_ALL, RECOUNT, RESTORE_HOLD, TICK, MOVE, SEAL, ARCHIVED, CLOSE_GROUP ->
-                done.accept(NOT_YET);
+            case BAR,
+                    BARRED,
+                    REPRIEVE,
+                    FENCE,
+                    FENCE_ALL,
+                    RECOUNT,
+                    RESTORE_HOLD,
+                    TICK,
+                    MOVE,
+                    SEAL,
+                    ARCHIVED,
+                    CLOSE_GROUP -> done.accept(NOT_YET);
         }
     }
 

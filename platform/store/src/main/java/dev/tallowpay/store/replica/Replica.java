@@ -94,6 +94,7 @@ public final class Replica implements Role {
                 parts.snapshots.receive(from, message);
             }
         }));
+        parts.cold.onWithoutArchive(parts.probation.keptOut()::noteOwnerOf);
         parts.archiver.start();
         parts.backup.start();
         parts.ticker.start(() -> turns.handle(this::tick));

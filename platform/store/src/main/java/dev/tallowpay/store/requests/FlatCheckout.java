@@ -6,6 +6,7 @@ import static dev.tallowpay.store.requests.Fields.NUMBER;
 import static dev.tallowpay.store.requests.Fields.TAG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
@@ -27,6 +28,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A valid request for a {@link Checkout}, read where it lies. Its lines and its key go into its entries as they are. */
@@ -38,6 +40,7 @@ public final class FlatCheckout {
 
     private final List<Span> lines = new ArrayList<>(2);
     private long openingCredit;
+    private long afterMs;
     private OptionalLong searchedBefore = OptionalLong.empty();
     private byte[] shopper = NONE;
     private byte[] merchant = NONE;
@@ -72,6 +75,19 @@ public final class FlatCheckout {
 
     public long openingCredit() {
         return openingCredit;
+    }
+
+    public long afterMs() {
+        return afterMs;
+    }
+
+    public boolean anySku(Predicate<Span> test) {
+        for (Span line : lines) {
+            if (test.test(FieldReader.spanOf(line, OrderLine.SKU_FIELD_NUMBER))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public OptionalLong searchedBefore() {
@@ -164,7 +180,7 @@ public final class FlatCheckout {
             switch (in.tag()) {
                 case Request.OPENING_CREDIT_FIELD_NUMBER * TAG + NUMBER ->
                     openingCredit = RequestChecks.checkAmount(in.number());
-                case Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER -> RequestChecks.checkTime(in.number());
+                case Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER -> afterMs = RequestChecks.checkTime(in.number());
                 case Request.COMMAND_FIELD_NUMBER * TAG + BYTES -> {
                     boolean fits = in.number() <= StoreLimits.REQUEST_BYTES;
                     long outer = in.enter();

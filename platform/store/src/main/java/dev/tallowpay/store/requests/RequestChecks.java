@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.v4.Bar;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
@@ -101,6 +102,17 @@ public final class RequestChecks {
         }
     }
 
+    /** A bar in the future would stop checkouts whose terms are current. */
+    public static Bar check(Bar bar, long groupTimeMs) {
+        for (Bar.Item item : bar.getItemsList()) {
+            Parties.keyOf(Names.merchant(item.getMerchant()));
+            checkSku(item.getSkuBytes());
+            InvalidRequest.unless(
+                    item.getBeforeMs() > 0 && item.getBeforeMs() <= groupTimeMs, "a time is out of range");
+        }
+        return bar;
+    }
+
     public static void check(Reserve reserve) {
         check(reserve.getKey());
         Parties.keyOf(Names.shopper(reserve.getShopper()));
@@ -153,8 +165,9 @@ public final class RequestChecks {
         return millis >= 0 && millis <= LATEST_MS;
     }
 
-    static void checkTime(long millis) {
+    static long checkTime(long millis) {
         InvalidRequest.unless(isTime(millis), "a time is out of range");
+        return millis;
     }
 
     static long amountOf(int quantity, long price) {

@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.commands.Commands;
@@ -95,7 +96,7 @@ final class Shard implements AutoCloseable {
             if (fetchRows) {
                 fetches.addAll(fetchesFor(checkout, parsed));
             }
-            recalled = checkout == null ? parts.recall.of(parsed) : parts.recall.of(checkout);
+            recalled = checkout == null ? recall(parsed) : parts.recall.of(checkout);
             if (checkout != null) {
                 found.setSerial(UnsafeByteOperations.unsafeWrap(checkout.serial()));
             }
@@ -112,6 +113,19 @@ final class Shard implements AutoCloseable {
             found.setRecalled(recalled);
         }
         return Span.join(Span.of(command), Span.of(found.build().toByteArray())).array();
+    }
+
+    /** An open hold has all that its capture or void needs, so neither waits for the archive to give its sale. */
+    private Recalled recall(Command command) {
+        try {
+            return parts.recall.of(command);
+        } catch (NotInMemory e) {
+            Write write = command.getWrite();
+            if (e.needsArchive() && parts.openHolds.mayEndOne(write)) {
+                return parts.recall.key(write.getOwner(), write.getKey().getText());
+            }
+            throw e;
+        }
     }
 
     /** For any thread. */

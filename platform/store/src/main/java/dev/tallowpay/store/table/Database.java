@@ -131,6 +131,11 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Like {@link #getCached}, but for any thread, at any time. */
+    public boolean hasCached(byte[] key) {
+        return ifOpen(() -> getCached(key)) != null;
+    }
+
     /** Throws {@link NotInMemory} where the block cache ends. Its fetch reads twice as far. */
     public boolean scanCached(byte[] from, byte[] until, Visitor visitor) {
         int[] seen = {0};

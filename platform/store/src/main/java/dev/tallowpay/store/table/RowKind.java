@@ -16,6 +16,6 @@ public enum RowKind {
     HOLD,
     /** A {@code FenceRecord} by its merchant. */
     FENCE,
-    /** A {@code MerchantRecord}. */
+    /** A {@code MerchantRecord}: its last id, a product that awaits a bar, or its grace. */
     MERCHANT
 }

@@ -107,8 +107,18 @@ public final class ModelGroup {
             }
 
             case SEAL, ARCHIVED -> {}
-            case PROBE, ACCEPT_LOSS, FENCE_ALL, RECOUNT, RESTORE_HOLD, MOVE, DETACH, CLOSE_GROUP, KIND_NOT_SET ->
-                throw new IllegalArgumentException(command.getKindCase() + " is not modelled");
+            case BAR,
+                    BARRED,
+                    REPRIEVE,
+                    PROBE,
+                    ACCEPT_LOSS,
+                    FENCE_ALL,
+                    RECOUNT,
+                    RESTORE_HOLD,
+                    MOVE,
+                    DETACH,
+                    CLOSE_GROUP,
+                    KIND_NOT_SET -> throw new IllegalArgumentException(command.getKindCase() + " is not modelled");
         }
         return answer.build();
     }

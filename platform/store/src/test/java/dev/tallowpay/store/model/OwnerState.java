@@ -41,6 +41,10 @@ final class OwnerState {
     final Map<String, Long> fences = new HashMap<>();
 
     final NavigableMap<String, ProductRecord> products = new TreeMap<>(Names.BY_UTF8);
+
+    /** By SKU: the time for the bar that a product awaits. */
+    final Map<String, Long> unbarred = new HashMap<>();
+
     final Map<Long, ReservationRecord> reservations = new TreeMap<>();
     final Map<OrderId, HoldRecord> holds = new HashMap<>();
 

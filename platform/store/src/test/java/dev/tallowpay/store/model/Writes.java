@@ -16,6 +16,7 @@ import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Payout;
+import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.TopUp;
@@ -30,12 +31,37 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
 
     Answer decide(Write write, long logTimeMs) {
         OwnerState owner = group.owner(write.getOwner());
+        String sku = editedSku(write);
+        ProductRecord before = owner.products.get(sku);
         Answer answer = replay(write).orElseGet(() -> settle(owner, write, firstTime(owner, write), logTimeMs));
+        ProductRecord after = owner.products.get(sku);
+        if (before != null
+                && (after == null
+                        || after.getProduct().getHoldS() != before.getProduct().getHoldS()
+                        || (after.getProduct().hasStock()
+                                && !before.getProduct().hasStock()))) {
+            owner.unbarred.put(sku, group.timeMs() + 1);
+        }
         Checkout checkout = write.getCheckout();
         if (checkout.getReservation() != 0) {
             stock.releaseUnlessPaid(owner, write.getKey().getText(), checkout.getMerchant(), checkout.getReservation());
         }
-        return answer;
+        return withUnbarred(answer, write);
+    }
+
+    /** Empty for any other write, since it has one kind. */
+    private static String editedSku(Write write) {
+        return write.getPutProduct().getSku()
+                + write.getChangePrice().getSku()
+                + write.getChangeStock().getSku()
+                + write.getRemoveProduct();
+    }
+
+    private Answer withUnbarred(Answer answer, Write write) {
+        long unbarredMs = group.owner(write.getOwner()).unbarred.getOrDefault(editedSku(write), 0L);
+        return answer.getDecision().hasApplied()
+                ? answer.toBuilder().setUnbarredMs(unbarredMs).build()
+                : answer;
     }
 
     /** Empty if the key is open. */
@@ -45,7 +71,8 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
             boolean same = settled.key().getFingerprint().equals(write.getKey().getFingerprint());
             boolean closed = settled.decision().getDeclined().getReason() == Decline.Reason.KEY_CLOSED;
             return same || closed || write.hasCloseKey()
-                    ? Answers.decided(settled.decision().toBuilder().setReplayed(true))
+                    ? withUnbarred(
+                            Answers.decided(settled.decision().toBuilder().setReplayed(true)), write)
                     : Answers.rejected(Rejection.Reason.KEY_REUSED);
         });
     }

@@ -111,7 +111,8 @@ final class SimulatedGroup implements AutoCloseable {
 
     private List<byte[]> apply(int index, boolean answer) {
         Entry entry = log.get(index - 1);
-        return state().apply(new LogEntry(index, entry.term(), index, CLOCK_MILLIS, entry.commands()), answer);
+        LogEntry logged = new LogEntry(index, entry.term(), index, CLOCK_MILLIS, entry.commands());
+        return replicas[leader].apply(logged, answer);
     }
 
     private StateMachine state() {

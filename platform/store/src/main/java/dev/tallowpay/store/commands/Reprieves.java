@@ -1,0 +1,67 @@
+package dev.tallowpay.store.commands;
+
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.Grace;
+import dev.tallowpay.store.api.v4.GroupRecord;
+import dev.tallowpay.store.api.v4.HoldRecord;
+import dev.tallowpay.store.api.v4.MerchantRecord;
+import dev.tallowpay.store.api.v4.Reprieve;
+import dev.tallowpay.store.moves.Holdings;
+import dev.tallowpay.store.requests.Parties;
+import dev.tallowpay.store.rows.Rows;
+import dev.tallowpay.store.table.RowKind;
+import dev.tallowpay.store.table.StorageKeys;
+import java.time.Duration;
+import java.util.List;
+
+/** Puts off the expiry of the open holds of merchants whom an outage of the archive has kept from acting. */
+public record Reprieves(Rows rows, Holdings holdings, GroupRecord.Builder group) {
+    /** From the last refusal. Clients come back far sooner, and so does a job that runs every few minutes. */
+    public static final Duration GRACE = Duration.ofMinutes(5);
+
+    private static final Span ROW = Span.of("g");
+
+    /** The merchant is given by the key of any of its rows. */
+    static byte[] rowOf(byte[] merchant) {
+        return StorageKeys.row(StorageKeys.ownerOf(merchant), RowKind.MERCHANT, ROW);
+    }
+
+    void grant(Reprieve reprieve) {
+        List<byte[]> merchants = reprieve.getMerchantsList().stream()
+                .map(id -> Parties.keyOf(Names.merchant(id)))
+                .filter(holdings::isOpen)
+                .toList();
+        Grace.Builder grace = Grace.newBuilder().setGrantedMs(group.getTimeMs());
+        for (byte[] merchant : merchants) {
+            rows.put(
+                    rowOf(merchant),
+                    MerchantRecord.newBuilder().setGrace(grace).build().toByteArray());
+        }
+        if (reprieve.hasAllWaitedMs()) {
+            long began = group.getTimeMs() - Math.max(0, reprieve.getAllWaitedMs());
+            Grace last = group.getGrace();
+            group.setGrace(grace.setDueFromMs(endOf(last) >= began ? Math.min(began, last.getDueFromMs()) : began));
+        }
+    }
+
+    /** Whether the hold has run out by the group's time. */
+    boolean isDue(byte[] merchant, HoldRecord hold) {
+        return hold.getExpiresMs() <= group.getTimeMs() && dueMs(merchant, hold) <= group.getTimeMs();
+    }
+
+    long dueMs(byte[] merchant, HoldRecord hold) {
+        Grace own = rows.get(MerchantRecord.parser(), rowOf(merchant)).getGrace();
+        return Math.max(hold.getExpiresMs(), Math.max(endFor(hold, own), endFor(hold, group.getGrace())));
+    }
+
+    private static long endFor(HoldRecord hold, Grace grace) {
+        return hold.getSoldMs() <= grace.getGrantedMs() && hold.getExpiresMs() >= grace.getDueFromMs()
+                ? endOf(grace)
+                : 0;
+    }
+
+    private static long endOf(Grace grace) {
+        return grace.getGrantedMs() == 0 ? 0 : grace.getGrantedMs() + GRACE.toMillis();
+    }
+}

@@ -7,6 +7,7 @@ pricing: {nodes_per_core: 0.125, heap_mib: 1024}
 ledger: {nodes_per_core: 0.125, heap_mib: 1024, turn_pause: 1ms}
 store: {nodes_per_core: 0.375, heap_mib: 1024}
 base_port: 5000
+archive: none
 hosts:
   a: 192.0.2.1
   b: 192.0.2.2

@@ -6,6 +6,7 @@ ledger: 6
 store: 12
 repair_after: 20s
 base_port: 5000
+archive: none
 hosts:
   a1: {address: 192.0.2.1, zone: a}
   a2: {address: 192.0.2.2, zone: a}

@@ -7,6 +7,8 @@ store: 3
 base_port: 7500
 same_gateway_port: true
 public_admin: true
+# Before real use, name a bucket here: without one there is no continuous backup. See docs/archive.md.
+archive: none
 hosts:
   tallowpay-0: tallowpay-0.tallowpay-hosts
   tallowpay-1: tallowpay-1.tallowpay-hosts

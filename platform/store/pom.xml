@@ -32,6 +32,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.tallowpay</groupId>
+      <artifactId>tallowpay-archive</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
     </dependency>

@@ -2,12 +2,17 @@ package dev.tallowpay.archive;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkClientException;
 
 /**
  * Where an archive is. The constructor throws {@link IllegalArgumentException}, with a message for the operator.
@@ -23,8 +28,10 @@ public record ArchiveLocation(
         @Nullable String credentialsFile) {
     private static final Pattern S3_URL = Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.+?))??/?");
 
-    /** Servers that have no regions expect this one. */
-    private static final String USUAL_REGION = "us-east-1";
+    /** Longer than a bucket takes to make room for more requests, or a router to restart. */
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static final int HIGHEST_PORT = 65_535;
 
     public ArchiveLocation {
         Matcher s3 = S3_URL.matcher(url);
@@ -59,6 +66,15 @@ public record ArchiveLocation(
         return url.startsWith("/");
     }
 
+    /** Whether this process can name the folder. That depends on its locale. */
+    public boolean hasValidPath() {
+        try {
+            return Path.of(url).isAbsolute();
+        } catch (InvalidPathException e) {
+            return false;
+        }
+    }
+
     /** Whatever their credentials, and whichever links lead to a folder. */
     public boolean isSamePlace(ArchiveLocation other) {
         if (isFolder() && other.isFolder()) {
@@ -78,12 +94,40 @@ public record ArchiveLocation(
         if (!s3.matches()) {
             return new FolderStore(Path.of(url));
         }
-        return new S3Store(
-                s3.group(1),
-                s3.group(2) == null ? "" : s3.group(2) + "/",
-                region == null ? USUAL_REGION : region,
-                endpoint == null ? null : URI.create(endpoint),
-                credentialsFile == null ? null : Path.of(credentialsFile));
+        return new S3Store(this, s3.group(1), s3.group(2) == null ? "" : s3.group(2) + "/");
+    }
+
+    /** The same, for a command that reads much, and should ride out a bucket's passing faults. */
+    public ObjectStore openPatiently() {
+        return isFolder() ? open() : new PatientBucket(open(), PATIENCE);
+    }
+
+    /** Why nobody could use it. The constructor lets these pass, since a cluster that has been given one must still run. */
+    public Optional<String> fault() {
+        try {
+            if (isFolder()) {
+                return Optional.of(url + " is a file, and no folder").filter(_ -> Files.isRegularFile(Path.of(url)));
+            }
+            int port = endpoint == null
+                    ? -1
+                    : new URI(endpoint).parseServerAuthority().getPort();
+            return Optional.of("the endpoint's port must be from 1 to " + HIGHEST_PORT)
+                    .filter(_ -> port == 0 || port > HIGHEST_PORT);
+        } catch (InvalidPathException | URISyntaxException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Why this process has no credentials for it. It asks nothing of the archive. */
+    public Optional<String> missingKeys() {
+        try {
+            if (!isFolder()) {
+                S3Store.keys(credentialsFile);
+            }
+            return Optional.empty();
+        } catch (SdkClientException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -45,7 +45,8 @@ public interface ObjectStore extends AutoCloseable {
     byte[] get(String name, long offset, int bytes) throws IOException;
 
     /**
-     * The first names of the objects that are directly in a folder, in rising order and without the folder's.
+     * The first names of the objects that are directly in a folder, in rising order and without the folder's. There are fewer
+     * than the limit only if the folder has no more.
      *
      * @param after only names after this one; empty for all
      */

@@ -1,7 +1,6 @@
 package dev.tallowpay.archive;
 
 import java.io.Closeable;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
@@ -21,6 +21,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -28,13 +29,23 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/** Objects in a bucket. The server must honour {@code If-None-Match} on a write. */
+/**
+ * Objects in a bucket. The server must honour {@code If-None-Match} on a write. Whatever the library throws, also as it is set up,
+ * counts as an archive that is down.
+ */
 final class S3Store implements ObjectStore {
+    /** Servers that have no regions expect this one. */
+    private static final String USUAL_REGION = "us-east-1";
+
+    private static final String NO_FILE = "/dev/null";
     private static final int PRECONDITION_FAILED = 412;
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
     private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
 
-    private interface Call<T> {
+    /** A restore reads ahead for all groups at once. Connections are made only as they are needed. */
+    private static final int MOST_CONNECTIONS = 512;
+
+    interface Call<T> {
         T run() throws IOException;
     }
 
@@ -63,44 +74,114 @@ final class S3Store implements ObjectStore {
         }
     }
 
-    private final S3Client client;
+    /** An object's bytes, whose failures name it. */
+    private final class Body extends InputStream {
+        private final String name;
+        private final ResponseInputStream<GetObjectResponse> bytes;
+        private boolean ended;
+
+        Body(String name, @Nullable String range) throws IOException {
+            this.name = name;
+            String key = keyOf(name);
+            bytes = call(
+                    name,
+                    () -> client().getObject(get -> get.bucket(bucket).key(key).range(range)));
+        }
+
+        @Override
+        public int read() throws IOException {
+            return next(bytes::read);
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            return length == 0 ? 0 : next(() -> bytes.read(into, offset, length));
+        }
+
+        private int next(Call<Integer> read) throws IOException {
+            try {
+                int result = read.run();
+                ended = result < 0;
+                return result;
+            } catch (IOException | RuntimeException e) {
+                throw failure(name, e);
+            }
+        }
+
+        /** The library would read what is left, however much that is. */
+        @Override
+        public void close() throws IOException {
+            call(name, () -> {
+                if (ended) {
+                    bytes.close();
+                } else {
+                    bytes.abort();
+                }
+                return name;
+            });
+        }
+    }
+
+    private final ArchiveLocation location;
     private final String bucket;
     private final String prefix;
+    private @Nullable S3Client client;
+    private boolean closed;
 
     /** The prefix is empty, or ends with a slash. */
-    S3Store(String bucket, String prefix, String region, @Nullable URI endpoint, @Nullable Path credentialsFile) {
+    S3Store(ArchiveLocation location, String bucket, String prefix) {
+        this.location = location;
         this.bucket = bucket;
         this.prefix = prefix;
-        client = S3Client.builder()
-                .region(Region.of(region))
-                .endpointOverride(endpoint)
-                .forcePathStyle(endpoint != null)
-                .defaultsMode(DefaultsMode.STANDARD)
-                // Not every server takes a checksum in a trailer, or the encoding that carries it. All take
-                // Content-MD5.
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-                .credentialsProvider(
-                        credentialsFile == null
-                                ? EnvironmentVariableCredentialsProvider.create()
-                                : () -> read(credentialsFile))
-                .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(LONGEST_SILENCE))
-                .overrideConfiguration(calls -> calls.apiCallTimeout(LONGEST_CALL))
-                .build();
+    }
+
+    private synchronized S3Client client() {
+        if (closed) {
+            throw new IllegalStateException("its client has been closed");
+        }
+        if (client == null) {
+            // The files in ~/.aws are other programs'. The library parses them even if it is given a
+            // defaultProfileFile.
+            System.setProperty(ProfileFileSystemSetting.AWS_CONFIG_FILE.property(), NO_FILE);
+            System.setProperty(ProfileFileSystemSetting.AWS_SHARED_CREDENTIALS_FILE.property(), NO_FILE);
+            String endpoint = location.endpoint();
+            client = S3Client.builder()
+                    .region(Region.of(Objects.requireNonNullElse(location.region(), USUAL_REGION)))
+                    .endpointOverride(endpoint == null ? null : URI.create(endpoint))
+                    .forcePathStyle(endpoint != null)
+                    .defaultsMode(DefaultsMode.STANDARD)
+                    // The topology says where the archive is, whatever the environment asks of other programs.
+                    .fipsEnabled(endpoint == null ? null : false)
+                    .dualstackEnabled(endpoint == null ? null : false)
+                    // Not every server takes a checksum in a trailer, or the encoding that carries it. All take
+                    // Content-MD5.
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                    .credentialsProvider(() -> keys(location.credentialsFile()))
+                    .httpClientBuilder(Apache5HttpClient.builder()
+                            .socketTimeout(LONGEST_SILENCE)
+                            .maxConnections(MOST_CONNECTIONS))
+                    .overrideConfiguration(
+                            calls -> calls.apiCallTimeout(LONGEST_CALL).addExecutionInterceptor(new S3Answers()))
+                    .build();
+        }
+        return client;
     }
 
     @Override
     public boolean putOnce(String name, Upload contents) throws IOException {
+        String key = keyOf(name);
         // It closes the stream.
         String md5 = Md5Utils.md5AsBase64(contents.source().open());
         return call(name, () -> {
             try (Streams streams = new Streams(contents)) {
-                client.putObject(
-                        put -> put.bucket(bucket)
-                                .key(keyOf(name))
-                                .ifNoneMatch("*")
-                                .contentMD5(md5),
-                        RequestBody.fromContentProvider(streams::open, contents.bytes(), "application/octet-stream"));
+                client().putObject(
+                                put -> put.bucket(bucket)
+                                        .key(key)
+                                        .ifNoneMatch("*")
+                                        .contentMD5(md5),
+                                RequestBody.fromContentProvider(
+                                        streams::open, contents.bytes(), "application/octet-stream"));
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED) {
@@ -113,72 +194,60 @@ final class S3Store implements ObjectStore {
 
     @Override
     public InputStream get(String name) throws IOException {
-        InputStream body =
-                call(name, () -> client.getObject(get -> get.bucket(bucket).key(keyOf(name))));
-        return new FilterInputStream(body) {
-            @Override
-            public int read() throws IOException {
-                return call(name, body::read);
-            }
-
-            @Override
-            public int read(byte[] bytes, int offset, int length) throws IOException {
-                return call(name, () -> body.read(bytes, offset, length));
-            }
-        };
+        return new Body(name, null);
     }
 
     @Override
     public byte[] get(String name, long offset, int bytes) throws IOException {
         String range = "bytes=" + offset + "-" + (offset + bytes - 1);
-        return call(name, () -> {
-            try (ResponseInputStream<GetObjectResponse> body =
-                    client.getObject(get -> get.bucket(bucket).key(keyOf(name)).range(range))) {
-                byte[] read = body.readNBytes(bytes + 1);
-                if (read.length != bytes) {
-                    body.abort();
-                    throw new IOException(urlOf(name) + " did not give " + range);
-                }
-                return read;
+        try (Body body = new Body(name, range)) {
+            byte[] read = body.readNBytes(bytes + 1);
+            if (read.length != bytes) {
+                throw new IOException(urlOf(name) + " did not give " + range);
             }
-        });
+            return read;
+        }
     }
 
     @Override
     public List<String> list(String folder, String after, int limit) throws IOException {
         String keys = keyOf(folder) + "/";
-        return call(
-                folder,
-                () -> client
-                        .listObjectsV2Paginator(list -> list.bucket(bucket)
-                                .prefix(keys)
-                                .delimiter("/")
-                                .startAfter(after.isEmpty() ? null : keys + after)
-                                .maxKeys(Math.min(limit, 1000)))
-                        .contents()
-                        .stream()
-                        .map(object -> object.key().substring(keys.length()))
-                        .filter(ObjectNames::isOne)
-                        .limit(limit)
-                        .toList());
+        return call(folder, () -> new S3Listing(client(), bucket, keys, after).first(limit));
     }
 
     @Override
     public void delete(String name) throws IOException {
-        call(name, () -> client.deleteObject(delete -> delete.bucket(bucket).key(keyOf(name))));
+        String key = keyOf(name);
+        call(name, () -> client().deleteObject(delete -> delete.bucket(bucket).key(key)));
     }
 
     @Override
-    public void close() {
-        client.close();
+    public synchronized void close() {
+        closed = true;
+        if (client != null) {
+            client.close();
+        }
     }
 
-    /** For each request, so that the file may be changed. */
-    private static AwsCredentials read(Path file) {
+    /** For each request, so that the file may be changed. Throws {@link SdkClientException}. */
+    static AwsCredentials keys(@Nullable String file) {
+        if (file != null) {
+            return read(file);
+        }
+        try {
+            return EnvironmentVariableCredentialsProvider.create().resolveCredentials();
+        } catch (SdkClientException e) {
+            throw SdkClientException.create(
+                    "no credentials: give a credentials_file, or start with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment",
+                    e);
+        }
+    }
+
+    private static AwsCredentials read(String file) {
         try (ProfileCredentialsProvider profile = ProfileCredentialsProvider.builder()
                 .profileFile(ProfileFile.builder()
                         .type(ProfileFile.Type.CREDENTIALS)
-                        .content(file)
+                        .content(Path.of(file))
                         .build())
                 .profileName("default")
                 .build()) {
@@ -193,12 +262,14 @@ final class S3Store implements ObjectStore {
             return call.run();
         } catch (NoSuchKeyException e) {
             throw new NoSuchFileException(urlOf(name));
-        } catch (IllegalArgumentException badName) {
-            throw badName;
         } catch (RuntimeException e) {
             // Not only the library's own: a client that another thread has closed throws those of its pools.
-            throw new IOException(urlOf(name) + ": " + e.getMessage(), e);
+            throw failure(name, e);
         }
+    }
+
+    private IOException failure(String name, Exception cause) {
+        return new IOException(urlOf(name) + ": " + cause.getMessage(), cause);
     }
 
     private String keyOf(String name) {

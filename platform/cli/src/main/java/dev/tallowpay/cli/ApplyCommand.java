@@ -2,6 +2,7 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.TopologySource;
 import dev.tallowpay.cluster.change.Reshaping;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -31,9 +32,11 @@ final class ApplyCommand implements Runnable {
     @Override
     public void run() {
         dir.toChange().openOriginal();
-        Topology topology = dir.topology(topologyName);
+        Optional<TopologySource> named = topologyName.map(TopologySource::read);
+        Topology topology = dir.topology(named);
         Cluster whole = dir.open();
         Cluster cluster = host.map(whole::asHost).orElse(whole);
+        dir.archiveChecks(topology, named).beforeApply(cluster);
         var progress = new Progress();
         new Reshaping(cluster, topology, progress).run();
         progress.accept("The cluster has topology %s. All nodes are listed in %s"

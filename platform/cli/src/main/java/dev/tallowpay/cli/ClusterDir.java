@@ -5,7 +5,9 @@ import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Seeding;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.TopologySource;
 import dev.tallowpay.cluster.agent.Agent;
+import dev.tallowpay.cluster.change.ArchiveChecks;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.NodeUser;
 import dev.tallowpay.cluster.folder.TopologyFiles;
@@ -16,11 +18,13 @@ import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.remote.Outage;
 import dev.tallowpay.cluster.secrets.CertificateChecks;
 import dev.tallowpay.control.wire.Response;
+import dev.tallowpay.store.archive.ArchiveSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import picocli.CommandLine.Option;
 
@@ -86,13 +90,13 @@ final class ClusterDir {
     }
 
     /** Catches up with the running cluster first, so that a file which is only out of date undoes no change. */
-    Topology topology(Optional<String> named) {
+    Topology topology(Optional<TopologySource> named) {
         if (!exists()) {
-            return apart(Topology.load(named.orElse("small")));
+            return apart(named.map(TopologySource::topology).orElseGet(() -> Topology.load("small")));
         }
         TopologyFiles files = folder().topologies();
         Topology before = files.inForce();
-        Topology wanted = named.map(Topology::load).orElseGet(files::wanted);
+        Topology wanted = named.map(TopologySource::topology).orElseGet(files::wanted);
         hearsFromNodes();
         Topology now = files.inForce();
         if (named.isEmpty() && !now.equals(before) && !wanted.equals(now)) {
@@ -106,20 +110,51 @@ final class ClusterDir {
         return wanted.hosts().equals(now.hosts()) ? wanted : apart(wanted);
     }
 
+    /** For a topology that came from {@link #topology}. */
+    ArchiveChecks archiveChecks(Topology wanted, Optional<TopologySource> named) {
+        return new ArchiveChecks(
+                wanted,
+                () -> named.orElseGet(() -> {
+                    TopologyFiles files = folder().topologies();
+                    return TopologySource.read(
+                            (Files.exists(files.usersFile()) ? files.usersFile() : files.appliedFile()).toString());
+                }));
+    }
+
     /** Makes the folder, or puts the topology in force. What hosts must agree on changes only while all are stopped. */
-    Cluster init(Optional<String> named) {
-        return prepare(named, _ -> false);
+    Cluster init(Optional<String> name) {
+        return prepare(name, _ -> false, checks -> {
+            if (!hasBegun()
+                    && !(exists()
+                            && folder().topologies()
+                                    .inForce()
+                                    .hosts()
+                                    .equals(checks.topology().hosts()))) {
+                checks.requireChoice();
+            }
+            checks.beforeInit(archiveSoFar());
+        });
     }
 
     /** The same, but a cluster that takes no writes may be waiting for this host, which then starts without its edit. */
-    Cluster toStart(Optional<String> named) {
-        return prepare(named, Outage::showsIn);
+    Cluster toStart(Optional<String> name, Optional<String> host) {
+        return prepare(name, Outage::showsIn, checks -> checks.beforeUp(archiveSoFar(), host.or(folder()::host)));
     }
 
-    private Cluster prepare(Optional<String> named, Predicate<Response> needsThisHost) {
+    private boolean hasBegun() {
+        return folder().view().read().isPresent();
+    }
+
+    private Optional<ArchiveSettings> archiveSoFar() {
+        return folder().view().read().flatMap(ArchiveSettings::of);
+    }
+
+    private Cluster prepare(Optional<String> name, Predicate<Response> needsThisHost, Consumer<ArchiveChecks> check) {
         Seeding.requireFinished(dir);
         toLaunch();
+        Optional<TopologySource> named = name.map(TopologySource::read);
         Topology wanted = topology(named);
+        check.accept(archiveChecks(wanted, named));
         return Cluster.init(
                 dir, exists() && !canJoin(wanted) && hearsFromNodes() ? agreed(wanted, needsThisHost) : wanted);
     }

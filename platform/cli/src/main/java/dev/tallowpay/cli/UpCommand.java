@@ -41,7 +41,7 @@ final class UpCommand implements Runnable {
             throw new InputException(
                     "--host needs the secrets that all hosts share: run 'init' once, and copy its folder to each host");
         }
-        Cluster whole = dir.toStart(topologyName);
+        Cluster whole = dir.toStart(topologyName, host);
         host.ifPresent(name -> awaitWordOf(name, whole));
         Cluster cluster = host.map(whole::onHost).orElse(whole);
 

@@ -4,13 +4,20 @@ import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.store.archive.ArchiveSettings;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a topology's {@code archive}, which may be just its url. */
+/** Reads a topology's {@code archive}, which may be just its url, or {@code none}. */
 final class ArchiveReader {
     private ArchiveReader() {}
 
-    static ArchiveSettings read(YamlValue value) {
+    static Optional<ArchiveSettings> read(YamlValue value) {
+        return !value.isMap() && value.asString().equalsIgnoreCase("none")
+                ? Optional.empty()
+                : Optional.of(settings(value));
+    }
+
+    private static ArchiveSettings settings(YamlValue value) {
         try {
             if (!value.isMap()) {
                 return new ArchiveSettings(

@@ -8,11 +8,7 @@ import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.node.config.TracingSettings;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.Tier;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -20,7 +16,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -46,21 +41,11 @@ final class TopologyReader {
     private TopologyReader() {}
 
     static Topology load(String nameOrFile, int cores) {
-        if (Topology.SHIPPED.contains(nameOrFile)) {
-            String file = nameOrFile + ".yaml";
-            try (InputStream in = TopologyReader.class.getResourceAsStream("/topologies/" + file)) {
-                return read(
-                        Yaml.read(file, Objects.requireNonNull(in)), Path.of(file), cores, TopologyReader::chosenHosts);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-        Path file = Path.of(nameOrFile);
-        if (!Files.exists(file)) {
-            throw new InputException("topology '" + nameOrFile + "' is neither a file nor one of "
-                    + String.join(", ", Topology.SHIPPED));
-        }
-        return read(Yaml.read(file), file, cores, TopologyReader::chosenHosts);
+        return read(TopologySource.read(nameOrFile), cores);
+    }
+
+    static Topology read(TopologySource source, int cores) {
+        return read(source.document(), source.file(), cores, TopologyReader::chosenHosts);
     }
 
     static Topology loadRecorded(Path file, int cores) {
@@ -124,7 +109,7 @@ final class TopologyReader {
                 root.optional("catch_up")
                         .map(value -> value.asEnum(Topology.CatchUp.class))
                         .orElse(Topology.CatchUp.PACED),
-                root.optional("archive").map(ArchiveReader::read),
+                root.optional("archive").flatMap(ArchiveReader::read),
                 root.optional("tracing").map(TopologyReader::tracing),
                 root.optional("same_gateway_port").map(YamlValue::asBoolean).orElse(false));
         if (!loopback && topology.basePort().isEmpty()) {

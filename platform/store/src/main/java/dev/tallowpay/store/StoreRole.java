@@ -11,6 +11,7 @@ import dev.tallowpay.rpc.Console;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.archive.ArchiveTrial;
 import dev.tallowpay.store.archive.SegmentArchive;
 import dev.tallowpay.store.backup.ArchivedTail;
 import dev.tallowpay.store.folder.DamagedFolderException;
@@ -112,7 +113,7 @@ public final class StoreRole implements Role {
 
     @Override
     public Console console() {
-        return role.console();
+        return ArchiveTrial.beside(role.console());
     }
 
     @Override

@@ -1,14 +1,11 @@
 package dev.tallowpay.cluster.change;
 
-import dev.tallowpay.archive.ArchiveLocation;
-import dev.tallowpay.archive.ObjectStore;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.PortNumbers;
-import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.state.Draft;
@@ -16,8 +13,6 @@ import dev.tallowpay.control.state.RefusedException;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Response;
 import dev.tallowpay.store.archive.ArchiveSettings;
-import dev.tallowpay.store.backup.ArchivedCluster;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -60,10 +55,6 @@ public final class Limits {
     static void checkRunning(Cluster cluster, Topology next, Response status) {
         Topology current = cluster.topology();
         checkData(cluster.view(), next);
-        if (!next.archive().equals(current.archive())
-                && cluster.localSlots().stream().anyMatch(Slot::isReplica)) {
-            next.archive().ifPresent(archive -> checkReachable(archive.location()));
-        }
         requireSame("tls", current.tls(), next.tls());
         requireSame("public_admin", current.publicAdmin(), next.publicAdmin());
         int basePort =
@@ -83,14 +74,6 @@ public final class Limits {
                 .ifPresent(name -> {
                     throw new InputException("no host '" + name + "' in the topology");
                 });
-    }
-
-    private static void checkReachable(ArchiveLocation archive) {
-        try (ObjectStore store = archive.open()) {
-            ArchivedCluster.allIn(store);
-        } catch (IOException e) {
-            throw new InputException("cannot use the archive: " + e.getMessage());
-        }
     }
 
     private static void checkAddress(Host host, Response status) {

@@ -43,7 +43,7 @@ public final class ArchiveCut implements SavedCut {
     public static ArchiveCut open(
             ArchiveLocation location, Optional<String> cluster, Optional<Instant> to, boolean leaveHistory)
             throws IOException {
-        ObjectStore store = location.open();
+        ObjectStore store = location.openPatiently();
         try {
             return new ArchiveCut(location, store, CutChoice.in(store, cluster, to), leaveHistory);
         } catch (IOException | RuntimeException e) {

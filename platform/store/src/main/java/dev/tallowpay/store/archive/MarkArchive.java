@@ -5,6 +5,7 @@ import dev.tallowpay.control.state.StateMachine;
 import dev.tallowpay.control.wire.LogPosition;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -16,11 +17,12 @@ import java.util.regex.Pattern;
  */
 public final class MarkArchive {
     private static final int PER_FOLDER = 1_000;
+    private static final int LISTED_BEHIND_A_STRAY = 100;
 
     private static final Pattern NAME =
             Pattern.compile("\\p{XDigit}{16}-\\p{XDigit}{16}-\\p{XDigit}{8}-\\p{XDigit}{8}");
-    /** More than one, for the files that a person or a tool may leave in a folder. */
-    private static final int LISTED = 16;
+    /** Sorts between the folders {@code after-…} and the marks. A bucket would page through all those folders, however many. */
+    private static final String PAST_THE_FOLDERS = "b";
 
     private final SegmentArchive archive;
 
@@ -64,21 +66,27 @@ public final class MarkArchive {
     /** The origin if there is none. Any thread may ask. */
     public LogPosition latest() throws IOException {
         ObjectStore store = archive.store();
-        Optional<String> last = first(store, heads());
+        Optional<String> last = first(store, heads(), PAST_THE_FOLDERS);
         return last.isEmpty()
                 ? LogPosition.getDefaultInstance()
-                : parse(first(store, folderAfter(last.get())).orElse(last.get()));
+                : parse(first(store, folderAfter(last.get()), "").orElse(last.get()));
     }
 
     /** An archive that has lost the head would hide its followers. */
     private boolean hasHead() throws IOException {
-        return archive.store().list(heads(), "", LISTED).contains(nameOf(head));
+        String name = nameOf(head);
+        return first(archive.store(), heads(), name.substring(0, name.length() - 1))
+                .filter(name::equals)
+                .isPresent();
     }
 
-    private static Optional<String> first(ObjectStore store, String folder) throws IOException {
-        return store.list(folder, "", LISTED).stream()
-                .filter(NAME.asMatchPredicate())
-                .findFirst();
+    /** It passes over the files that a person or a tool has left in the folder, however many. */
+    private static Optional<String> first(ObjectStore store, String folder, String after) throws IOException {
+        List<String> names = store.list(folder, after, 1);
+        while (!names.isEmpty() && names.stream().noneMatch(NAME.asMatchPredicate())) {
+            names = store.list(folder, names.getLast(), LISTED_BEHIND_A_STRAY);
+        }
+        return names.stream().filter(NAME.asMatchPredicate()).findFirst();
     }
 
     private String heads() {

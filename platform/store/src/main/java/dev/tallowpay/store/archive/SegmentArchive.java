@@ -84,7 +84,10 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
 
     /** For an empty replica of a cluster that has run. What it sees first may be a bare mount point. */
     public void joinLate() throws IOException {
-        if (settings().filter(known -> known.location().isFolder()).isPresent()
+        if (settings()
+                        .map(ArchiveSettings::location)
+                        .filter(location -> location.isFolder() && location.hasValidPath())
+                        .isPresent()
                 && store() instanceof MountedFolder folder) {
             folder.leaveSigningToOthers();
         }
@@ -206,7 +209,11 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
                 .location();
         if (opened == null || !opened.location().equals(location)) {
             close();
-            opened = new Opened(location, opener.apply(location));
+            try {
+                opened = new Opened(location, opener.apply(location));
+            } catch (IllegalArgumentException e) {
+                throw new IOException("cannot open the archive " + location.url() + ": " + e.getMessage(), e);
+            }
         }
         return opened.store();
     }

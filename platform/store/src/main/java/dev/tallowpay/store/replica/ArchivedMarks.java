@@ -104,7 +104,7 @@ final class ArchivedMarks {
     private void add(LogPosition mark) {
         try {
             archive.add(mark);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.log(Level.WARNING, "Cannot save the group''s mark in the archive: {0}", e.getMessage());
         }
     }
@@ -150,7 +150,7 @@ final class ArchivedMarks {
                 outOfReach = false;
             });
             return true;
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.log(Level.WARNING, "Cannot read the group''s mark from the archive: {0}", e.getMessage());
             replica.execute(() -> outOfReach = true);
             return false;

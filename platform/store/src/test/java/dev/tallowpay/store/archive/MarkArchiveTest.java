@@ -1,8 +1,10 @@
 package dev.tallowpay.store.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tallowpay.archive.ArchiveLocation;
+import dev.tallowpay.archive.FakeBucket;
 import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.files.Folders;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -53,8 +55,46 @@ class MarkArchiveTest {
         assertThat(marksOf(1, 0).latest()).isEqualTo(mark.build());
     }
 
+    @Test
+    void noNumberOfStrayFilesHidesAMark() throws IOException {
+        LogPosition mark = LogPosition.newBuilder().setTerm(1).setIndex(1).build();
+        marksOf(1, 0).add(mark);
+        for (int copy = 0; copy < 150; copy++) {
+            Files.writeString(folder.resolve("0000000000000001/0/marks/copy-" + copy), "");
+        }
+
+        assertThat(marksOf(1, 0).latest()).isEqualTo(mark);
+    }
+
+    @Test
+    void theCallsToABucketDoNotGrowWithItsOldMarks() throws IOException {
+        try (FakeBucket bucket = new FakeBucket(folder)) {
+            for (int old = 0; old < 5_000; old++) {
+                bucket.objects.put("0000000000000001/0/marks/after-" + old + "/mark", new byte[0]);
+            }
+            MarkArchive leader = marksIn(bucket.location(), 1, 0);
+            LogPosition.Builder mark = LogPosition.newBuilder().setTerm(1);
+            leader.add(mark.setIndex(1).build());
+            leader.add(mark.setIndex(2).build());
+
+            assertThat(leader.latest()).isEqualTo(mark.build());
+            assertThat(bucket.calls).as("two writes and three listings").hasValue(5);
+        }
+    }
+
+    @Test
+    void aFolderThatCannotBeNamedIsAnArchiveThatIsDown() {
+        MarkArchive marks = marksIn(new ArchiveLocation("/no\0path", null, null, null), 1, 0);
+
+        assertThatIOException().isThrownBy(marks::latest);
+    }
+
     private MarkArchive marksOf(long cluster, int group) {
-        var settings = Optional.of(new ArchiveSettings(new ArchiveLocation(folder.toString(), null, null, null), 0));
+        return marksIn(ArchiveLocation.of(folder), cluster, group);
+    }
+
+    private static MarkArchive marksIn(ArchiveLocation location, long cluster, int group) {
+        var settings = Optional.of(new ArchiveSettings(location, 0));
         return new MarkArchive(
                 new SegmentArchive(cluster, group, () -> settings, ArchiveLocation::open, new PrometheusRegistry()));
     }

@@ -1,13 +1,11 @@
 package dev.tallowpay.harness.load;
 
 import dev.tallowpay.client.Outcome;
-import dev.tallowpay.client.connection.Connections;
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Send.Reason;
 import dev.tallowpay.harness.load.http.Answer;
-import dev.tallowpay.harness.load.http.OwnConnection;
 import org.jspecify.annotations.Nullable;
 
 /** One organic request, from its planned start until its caller is done with it and it is in the history. */
@@ -23,9 +21,6 @@ final class Call extends Timers.Timer {
     /** Who is told of a call's end. */
     interface Owner {
         void ended(Call call);
-
-        /** Its device has left a silent gateway for the one at which it goes on. */
-        default void moved(Call call) {}
 
         /** Whether it takes over a call that is to wait for its next attempt, and will {@link #resume} it in time. */
         default boolean keeps(Call call) {
@@ -53,9 +48,9 @@ final class Call extends Timers.Timer {
     @Nullable
     Body answer;
 
-    /** If the attempts go over a connection of its own. */
+    /** If our client's logic chooses the attempts' connections. */
     @Nullable
-    Connections<OwnConnection> device;
+    Device device;
 
     /** If the attempts say when the call began, by the clock of {@link #shopper}'s device. */
     @Nullable
@@ -112,6 +107,10 @@ final class Call extends Timers.Timer {
     void fire() {
         long now = System.nanoTime();
         boolean first = !begun;
+        if (!first && spell.stopped()) {
+            release();
+            return;
+        }
         begun = true;
         if (first) {
             ask.record().setLagUs((now - plannedAt) / 1_000);
@@ -156,9 +155,9 @@ final class Call extends Timers.Timer {
             }
             boolean again = retrying.answered(outcome, received, body, now);
             if (device != null && outcome.settled()) {
-                device.home().served(retrying.gateway(), now);
+                device.connections.home().served(retrying.gateway(), now);
             } else if (device != null && !again) {
-                device.home().failed(retrying.gateway(), 0, body.problem);
+                device.connections.home().failed(retrying.gateway(), 0, body.problem);
             }
             next(again);
         }
@@ -177,10 +176,6 @@ final class Call extends Timers.Timer {
             next(retrying.disconnected(cutAfterNanos, now));
         }
         release();
-    }
-
-    void leftSilentGateway() {
-        owner.moved(this);
     }
 
     void unreachable(Send send, long now) {

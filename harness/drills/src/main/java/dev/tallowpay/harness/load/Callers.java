@@ -52,12 +52,14 @@ final class Callers {
 
     private void begin(int device, Ask ask, long plannedAt, Extra extra, @Nullable Runnable whenDone) {
         ask.record().setStream(streamIndex).setPatienceMs((int) crowd.patienceMillis(device));
+        Device connected = spell.counted ? crowd.take(device) : null;
+        int home = connected != null ? connected.connections.start(0).gateway() : crowd.home(device);
         // A trial measures what the cluster can carry, so nothing may add to the rate that it offers.
         Retrying retrying = spell.counted
-                ? crowd.retrying(lane, device, ask.kind().write(), plannedAt)
-                : RuledRetrying.never(lane, crowd.population, crowd.home(lane, device), plannedAt);
+                ? crowd.retrying(device, home, ask.kind().write(), plannedAt)
+                : RuledRetrying.never(lane, crowd.population, home, plannedAt);
         Call call = new Call(spell, ask, crowd.population, retrying, extra, new Ending(this, device, whenDone));
-        call.device = spell.counted ? crowd.device(lane, device) : null;
+        call.device = connected;
         crowd.date(call, device);
         call.fire();
     }
@@ -65,7 +67,7 @@ final class Callers {
     Call resume(int device, Ask ask, Intention intention, Call.Past past) {
         Retrying retrying = new OurRetrying(lane, intention);
         Call call = Call.resume(spell, ask, crowd.population, retrying, new Ending(this, device, null), past);
-        call.device = crowd.device(lane, device);
+        call.device = crowd.take(device);
         crowd.date(call, device);
         return call;
     }
@@ -80,14 +82,10 @@ final class Callers {
                     && call.retrying instanceof OurRetrying ours
                     && ours.dueAt() - System.nanoTime() > WaitingRoom.LONG_WAIT_NANOS) {
                 callers.waitingRoom.seat(call, device, ours.intention());
+                release(call);
                 return true;
             }
             return false;
-        }
-
-        @Override
-        public void moved(Call call) {
-            callers.crowd.move(device, call.retrying.gateway());
         }
 
         @Override
@@ -100,10 +98,17 @@ final class Callers {
     }
 
     private void ended(int device, Call call) {
+        release(call);
         crowd.settle(device, call.retrying);
         wants.learn(call);
         if (spell.counted && crowd.population.client() instanceof Client.Foreign foreign) {
             react(foreign, device, call);
+        }
+    }
+
+    private static void release(Call call) {
+        if (call.device != null) {
+            call.device.release();
         }
     }
 

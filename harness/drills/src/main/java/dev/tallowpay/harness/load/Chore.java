@@ -36,7 +36,7 @@ final class Chore extends Timers.Timer implements Exchange {
         this.whenAnswered = whenAnswered;
         this.whenGivenUp = whenGivenUp;
         lane = batch.lane;
-        gateway = lane.homeGateway(lane.random.nextDouble());
+        gateway = lane.anyGateway();
     }
 
     /** Names the one problem that is an answer and no failure, in place of a lack of funds. */

@@ -1,28 +1,25 @@
 package dev.tallowpay.harness.load;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallowpay.client.connection.Dial;
-import dev.tallowpay.harness.load.http.OwnConnection;
+import dev.tallowpay.harness.load.http.DeviceConnection;
 import java.util.function.Consumer;
 
-/** An attempt or greeting that waits for its device's own connection, for as long as its caller's patience lasts. */
+/** An attempt or greeting that waits for its device's connection, for as long as its caller's patience lasts. */
 final class Connecting extends Timers.Timer {
     private final Call call;
-    private final Consumer<OwnConnection> use;
+    private final Consumer<DeviceConnection> use;
     private final Consumer<Boolean> failed;
     private final long since = System.nanoTime();
     private boolean over;
 
     /** {@code failed} is told whether the client goes on. */
-    Connecting(Call call, Consumer<OwnConnection> use, Consumer<Boolean> failed) {
+    Connecting(Call call, Consumer<DeviceConnection> use, Consumer<Boolean> failed) {
         this.call = call;
         this.use = use;
         this.failed = failed;
     }
 
-    void start() {
-        OwnConnection connection = call.retrying.connection(requireNonNull(call.device));
+    void start(DeviceConnection connection) {
         boolean first =
                 call.retrying instanceof OurRetrying ours && ours.intention().number() == 1;
         connection.whenDialed(first, how -> dialed(connection, how));
@@ -37,7 +34,7 @@ final class Connecting extends Timers.Timer {
         failed.accept(false);
     }
 
-    private void dialed(OwnConnection connection, Dial how) {
+    private void dialed(DeviceConnection connection, Dial how) {
         if (over) {
             return;
         }

@@ -2,15 +2,10 @@ package dev.tallowpay.harness.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.tallowpay.client.connection.Connections;
-import dev.tallowpay.client.connection.Home;
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Names;
-import dev.tallowpay.harness.load.http.OwnConnection;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The devices of one population that one lane plays, numbered from 0, and what each remembers. */
@@ -21,54 +16,54 @@ final class Crowd {
     final int size;
     final Clocks clocks;
 
+    private final Lane lane;
     private final int firstShopper;
     private final int stride;
     private final @Nullable RetryRule comparison;
+
+    /** Of sticky devices; empty if they are not. */
     private final short[] homes;
-    private final List<@Nullable Connections<OwnConnection>> devices;
+
+    /** Null unless they choose their gateways as our client does. */
+    private final @Nullable Devices devices;
+
     private int balancerTurn;
 
-    Crowd(World world, int lane, Population population, int firstShopper) {
-        int parts = world.settings().parts();
-        int turn = lane * parts + world.part();
+    Crowd(Lane lane, Population population, int firstShopper) {
+        int turn = lane.turn();
+        this.lane = lane;
         this.population = population;
         clocks = new Clocks(population);
         this.firstShopper = firstShopper + turn;
-        stride = world.lanes() * parts;
+        stride = lane.turns();
         size = Math.ceilDiv(Math.max(0, population.devices() - turn), stride);
-        RetryRule.Factory rules = world.settings().comparison();
+        RetryRule.Factory rules = lane.world.settings().comparison();
         comparison = rules == null ? null : rules.apply(size);
-        homes = new short[size];
+        homes = new short[population.link().sticky() ? size : 0];
         Arrays.fill(homes, NO_HOME);
-        devices = new ArrayList<>(Collections.nCopies(population.ownConnection() ? size : 0, null));
+        boolean choose = population.client() instanceof Client.Ours
+                && (population.ownConnection()
+                        || (comparison == null && !population.link().roundRobin()));
+        devices = choose ? new Devices(lane, size, population.ownConnection()) : null;
     }
 
-    /** Null unless it has a connection of its own. */
+    /** Null unless it chooses its gateways as our client does. It is to be {@link Device#release released}. */
     @Nullable
-    Connections<OwnConnection> device(Lane lane, int index) {
-        return devices.isEmpty() ? null : switchedOn(lane, index);
-    }
-
-    private Connections<OwnConnection> switchedOn(Lane lane, int index) {
-        Connections<OwnConnection> device = devices.get(index);
-        if (device == null) {
-            device = new Connections<>(
-                    new LaneTransport(lane), new Home(lane.gateways(), lane.random, System.nanoTime()));
-            devices.set(index, device);
-        }
-        return device;
+    Device take(int device) {
+        return devices == null ? null : devices.take(device);
     }
 
     /** Connects the devices one by one, over so many nanoseconds, or as fast as the gateways take them. */
-    Source connecting(Lane lane, long from, long nanos) {
+    Source connecting(long from, long nanos) {
         return new Source() {
             private int next;
 
             @Override
             public void advance(long now) {
                 for (; next < size && !lane.switchboard.busy() && now - from >= (double) nanos * next / size; next++) {
-                    Connections<OwnConnection> device = switchedOn(lane, next);
-                    device.to(device.home().gateway());
+                    Device device = Objects.requireNonNull(take(next));
+                    device.connections.to(device.connections.home().gateway());
+                    device.release();
                 }
             }
         };
@@ -96,12 +91,12 @@ final class Crowd {
     }
 
     /** The retry logic for one new request. */
-    Retrying retrying(Lane lane, int device, boolean write, long now) {
+    Retrying retrying(int device, int home, boolean write, long now) {
         boolean balanced = population.link().roundRobin();
         long patienceNanos = MILLISECONDS.toNanos(patienceMillis(device));
         Caller caller = balanced
                 ? new Caller(population, device, patienceNanos, 1, 0)
-                : new Caller(population, device, patienceNanos, lane.gateways(), home(lane, device));
+                : new Caller(population, device, patienceNanos, lane.gateways(), home);
         Retrying client = switch (population.client()) {
             case Client.Foreign foreign -> new RuledRetrying(lane, caller, now, foreign);
             case Client.Ours _ when comparison != null -> new RuledRetrying(lane, caller, now, comparison);
@@ -112,23 +107,15 @@ final class Crowd {
                 : client;
     }
 
-    int home(Lane lane, int device) {
-        Connections<OwnConnection> connected = device(lane, device);
-        if (connected != null) {
-            return connected.start(0).gateway();
-        }
-        return homes[device] != NO_HOME ? homes[device] : lane.homeGateway(lane.random.nextDouble());
+    /** Where a call begins that has no {@link Device}. */
+    int home(int device) {
+        return population.link().sticky() && homes[device] != NO_HOME ? homes[device] : lane.anyGateway();
     }
 
     /** A sticky device stays with the gateway that it tried last. */
     void settle(int device, Retrying ended) {
         if (population.link().sticky()) {
-            move(device, ended.gateway());
+            homes[device] = (short) ended.gateway();
         }
-    }
-
-    /** Its calls begin there from now on, as our client's do once it has left a silent gateway. */
-    void move(int device, int gateway) {
-        homes[device] = (short) gateway;
     }
 }

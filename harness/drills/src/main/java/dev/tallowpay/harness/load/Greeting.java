@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load;
 
 import dev.tallowpay.client.connection.Welcome;
+import dev.tallowpay.harness.load.http.DeviceConnection;
 import dev.tallowpay.harness.load.http.Gateway;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,10 @@ final class Greeting extends Timers.Timer {
     }
 
     void start(long now) {
-        if (call.device != null) {
-            new Connecting(
-                            call,
-                            connection -> {
-                                asked(System.nanoTime(), connection.replyWithinNanos());
-                                connection.askForRoom(this::replied);
-                            },
-                            call::next)
-                    .start();
+        Device device = call.device;
+        if (device != null) {
+            new Connecting(call, connection -> ask(device, connection), call::next)
+                    .start(call.retrying.connection(device.connections));
             return;
         }
         shared = call.lane.gateway(call.retrying.gateway());
@@ -34,6 +30,12 @@ final class Greeting extends Timers.Timer {
             asked(now, Welcome.REPLY_WITHIN_NANOS);
             shared.askForRoom(this::replied);
         }
+    }
+
+    private void ask(Device device, DeviceConnection connection) {
+        shared = device.ownsSockets() ? null : call.lane.gateway(connection.gateway());
+        asked(System.nanoTime(), connection.replyWithinNanos());
+        connection.askForRoom(this::replied);
     }
 
     private void asked(long now, long withinNanos) {
@@ -54,12 +56,7 @@ final class Greeting extends Timers.Timer {
         if (!over) {
             over = true;
             cancel();
-            int asked = call.retrying.gateway();
-            boolean again = call.retrying.greeted(welcome, System.nanoTime());
-            if (welcome == Welcome.NONE && call.retrying instanceof OurRetrying ours && ours.gateway() != asked) {
-                call.leftSilentGateway();
-            }
-            call.next(again);
+            call.next(call.retrying.greeted(welcome, System.nanoTime()));
         }
     }
 }

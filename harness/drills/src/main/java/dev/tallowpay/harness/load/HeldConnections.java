@@ -66,7 +66,7 @@ final class HeldConnections implements AutoCloseable {
         }
         long from = System.nanoTime();
         lanes.each(lane -> {
-            crowds(lane).forEach(crowd -> lane.play(crowd.connecting(lane, from, (zero - from) / 2)));
+            crowds(lane).forEach(crowd -> lane.play(crowd.connecting(from, (zero - from) / 2)));
             return lane;
         });
     }

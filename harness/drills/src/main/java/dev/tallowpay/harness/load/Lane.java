@@ -99,7 +99,7 @@ final class Lane {
                 .toList();
         int firstShopper = 0;
         for (Population population : world.workload().populations()) {
-            crowds.put(population, new Crowd(world, index, population, firstShopper));
+            crowds.put(population, new Crowd(this, population, firstShopper));
             firstShopper += population.devices();
         }
     }
@@ -169,6 +169,11 @@ final class Lane {
         sources.clear();
     }
 
+    /** When the present or the last tick began. */
+    long tickedAt() {
+        return tickedAt;
+    }
+
     Flush nextFlush() {
         return nextFlush;
     }
@@ -206,10 +211,10 @@ final class Lane {
     }
 
     /**
-     * Turns a uniform fraction into a gateway. Each lane covers its own stretch of the list, so all are
+     * Draws a gateway. Each lane covers its own stretch of the list, so all are
      * equally likely over all devices, while a lane's requests fill a few connections instead of dripping into all.
      */
-    int homeGateway(double fraction) {
-        return Math.min((int) ((index + fraction) * gateways() / world.lanes()), gateways() - 1);
+    int anyGateway() {
+        return Math.min((int) ((index + random.nextDouble()) * gateways() / world.lanes()), gateways() - 1);
     }
 }

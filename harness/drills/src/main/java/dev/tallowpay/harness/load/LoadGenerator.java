@@ -134,12 +134,20 @@ public final class LoadGenerator implements AutoCloseable {
             session.play(i, arrivals, new Span(from, startAt, startAt, Span.climb(from, startAt)), 1);
             session.play(i, arrivals, new Span(startAt, Long.MAX_VALUE, startAt, _ -> 1), 0);
         }
-        watch(startAt);
+        boolean keptUp = watch(session, false, startAt);
         own.reachedZero();
         // One machine cannot see when another's retries have drained, so among several all wait out the patience.
-        watch(endAt + (world.settings().parts() > 1 ? longestPatience().toNanos() : 0));
-        while (holdOn.getAsBoolean() || session.sum(spell -> spell.openInSpan) > 0) {
-            watch(System.nanoTime() + 1);
+        boolean alone = world.settings().parts() == 1;
+        long until = endAt + (alone ? 0 : longestPatience().toNanos());
+        keptUp = keptUp && watch(session, true, until);
+        while (keptUp && (holdOn.getAsBoolean() || session.sum(spell -> spell.openInSpan) > 0)) {
+            keptUp = watch(session, true, System.nanoTime());
+        }
+        if (!keptUp) {
+            world.settings()
+                    .notes()
+                    .accept("the generator has fallen over %s s behind, so the run is void, and its load ends here"
+                            .formatted(Spell.HOPELESS_LAG.toSeconds()));
         }
         double stoppedS = seconds(System.nanoTime() - startAt);
         session.stop();
@@ -151,13 +159,21 @@ public final class LoadGenerator implements AutoCloseable {
                 session.sum(spell -> spell.attempts),
                 session.lag());
         session.drain();
+        // The audit must not begin while other machines still write.
+        while (!keptUp && !alone && (System.nanoTime() < until || holdOn.getAsBoolean())) {
+            Thread.sleep(Session.POLL_MILLIS);
+        }
     }
 
-    private void watch(long until) throws IOException, InterruptedException {
+    /** Returns false as soon as the generator has fallen hopelessly behind, and throws if a loop has failed. */
+    private static boolean watch(Session session, boolean warm, long until) throws IOException, InterruptedException {
         do {
             Thread.sleep(Session.POLL_MILLIS);
-            lanes.sum(_ -> 0); // Throws if a loop has failed.
+            if (session.overrun(warm)) {
+                return false;
+            }
         } while (System.nanoTime() < until);
+        return true;
     }
 
     private Duration longestPatience() {

@@ -6,9 +6,9 @@ import dev.tallowpay.client.connection.Connections;
 import dev.tallowpay.client.connection.Dial;
 import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
+import dev.tallowpay.harness.load.http.DeviceConnection;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
-import dev.tallowpay.harness.load.http.OwnConnection;
 
 /** Carries out what the client library decides. There is no retry logic here. */
 final class OurRetrying implements Retrying {
@@ -65,7 +65,7 @@ final class OurRetrying implements Retrying {
     }
 
     @Override
-    public OwnConnection connection(Connections<OwnConnection> device) {
+    public DeviceConnection connection(Connections<DeviceConnection> device) {
         return intention.connection(device);
     }
 

@@ -5,8 +5,8 @@ import dev.tallowpay.client.connection.Connections;
 import dev.tallowpay.client.connection.Dial;
 import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
+import dev.tallowpay.harness.load.http.DeviceConnection;
 import dev.tallowpay.harness.load.http.Outgoing;
-import dev.tallowpay.harness.load.http.OwnConnection;
 
 /** A client's decisions for one request. The reports return whether another attempt is due. */
 interface Retrying {
@@ -22,8 +22,8 @@ interface Retrying {
 
     void addHeaders(Outgoing request, long now);
 
-    /** The connection for what is due, on a device that has its own. */
-    default OwnConnection connection(Connections<OwnConnection> device) {
+    /** The connection for what is due, on a {@link Device}. */
+    default DeviceConnection connection(Connections<DeviceConnection> device) {
         return device.to(gateway());
     }
 
@@ -47,7 +47,7 @@ interface Retrying {
 
     boolean unreachable(long now);
 
-    /** Whether a connection of the device's own that took so long to make must not carry the attempt. */
+    /** Whether a device's connection that took so long to make must not carry the attempt. */
     default boolean isLate(long tookNanos) {
         return false;
     }

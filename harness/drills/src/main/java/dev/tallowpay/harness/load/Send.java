@@ -3,17 +3,15 @@ package dev.tallowpay.harness.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tallowpay.client.connection.Connection;
 import dev.tallowpay.harness.history.Attempt;
-import dev.tallowpay.harness.history.FeedPage.Event;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Answer;
+import dev.tallowpay.harness.load.http.DeviceConnection;
 import dev.tallowpay.harness.load.http.Exchange;
 import dev.tallowpay.harness.load.http.Inbox;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
-import dev.tallowpay.harness.load.http.OwnConnection;
 import dev.tallowpay.policies.record.TraceStamp;
 import dev.tallowpay.rpc.Trace;
 import java.util.Objects;
@@ -31,7 +29,6 @@ final class Send extends Timers.Timer implements Exchange {
 
     private enum Waiting {
         TO_LEAVE,
-        UNTIL_PING,
         UNTIL_TIMEOUT,
         TO_ARRIVE
     }
@@ -74,17 +71,13 @@ final class Send extends Timers.Timer implements Exchange {
     void fire() {
         switch (waiting) {
             case TO_LEAVE -> {
-                if (onOwnConnection()) {
-                    new Connecting(call, this::leaveOn, call::unsent).start();
+                if (call.device != null && reason == Reason.CLIENT) {
+                    connect(call.retrying.connection(call.device.connections));
                 } else if (call.population.client() instanceof Client.Foreign foreign && foreign.reconnects()) {
                     lane.gateway(gateway).sendAlone(this);
                 } else {
                     lane.gateway(gateway).send(this);
                 }
-            }
-            case UNTIL_PING -> {
-                await(Waiting.UNTIL_TIMEOUT, timeoutAt());
-                new SharedSilence(lane, this, gateway).start(System.nanoTime());
             }
             case UNTIL_TIMEOUT -> {
                 abandon.run();
@@ -94,26 +87,17 @@ final class Send extends Timers.Timer implements Exchange {
         }
     }
 
-    private void leaveOn(OwnConnection connection) {
+    private void connect(DeviceConnection connection) {
+        if (connection.awaitsDial()) {
+            new Connecting(call, this::leaveOn, call::unsent).start(connection);
+        } else {
+            leaveOn(connection);
+        }
+    }
+
+    private void leaveOn(DeviceConnection connection) {
         gateway = connection.gateway();
         connection.send(this);
-    }
-
-    private boolean onOwnConnection() {
-        return call.device != null && reason == Reason.CLIENT;
-    }
-
-    boolean underWay() {
-        return endedAt == 0;
-    }
-
-    /** As if its connection had been closed. */
-    void giveUp() {
-        abandon.run();
-        lost();
-        if (reason == Reason.CLIENT) {
-            call.leftSilentGateway();
-        }
     }
 
     @Override
@@ -124,13 +108,7 @@ final class Send extends Timers.Timer implements Exchange {
         budgetMillis = (int) call.retrying.budgetMillis(leftAt);
         number = call.departed();
         this.port = port;
-        long pingAt = leftAt + Connection.PING_AFTER_NANOS;
-        long timeoutAt = timeoutAt();
-        if (pingAt - timeoutAt < 0 && call.retrying instanceof OurRetrying && !onOwnConnection()) {
-            await(Waiting.UNTIL_PING, pingAt);
-        } else {
-            await(Waiting.UNTIL_TIMEOUT, timeoutAt);
-        }
+        await(Waiting.UNTIL_TIMEOUT, timeoutAt());
         Ask ask = call.ask;
         long id = ask.record().getId();
         Outgoing request = lane.wording.request(ask, id, reason == Reason.ALTERED, trace());
@@ -253,8 +231,8 @@ final class Send extends Timers.Timer implements Exchange {
             record.setBodyHash((int) hash.getValue())
                     .setDecidedBy(Names.attemptNumber(call.ask.record().getId(), body.requestId));
         }
-        for (Event event : body.events) {
-            record.addSequences(event.getSequence());
+        for (int i = 0; i < body.events.size(); i++) {
+            record.addSequences(body.events.get(i).getSequence());
         }
     }
 

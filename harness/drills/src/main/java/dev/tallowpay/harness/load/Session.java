@@ -51,6 +51,14 @@ final class Session {
                 merged(spell -> spell.allLatencyMicros));
     }
 
+    /** Whether a lane, or a process that holds its sockets, has fallen hopelessly behind. */
+    boolean overrun(boolean warm) throws IOException, InterruptedException {
+        long mostMicros = Spell.HOPELESS_LAG.toNanos() / 1_000;
+        return lanes.each(lane -> spells.get(lane.index).overrun()
+                        || (warm && lane.switchboard.lagMicros().getMaxValue() > mostMicros))
+                .contains(true);
+    }
+
     Lag lag() throws IOException, InterruptedException {
         return lagOf(merged(spell -> spell.lagMicros));
     }

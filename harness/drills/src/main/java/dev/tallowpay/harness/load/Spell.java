@@ -1,9 +1,13 @@
 package dev.tallowpay.harness.load;
 
+import java.time.Duration;
 import org.HdrHistogram.Histogram;
 
 /** One lane's share of a run, a trial or the preparation: the calls that are open, and a running tally. */
 final class Spell {
+    /** A fifth of this makes a run void. A generator so far behind seldom catches up, and may take minutes to end. */
+    static final Duration HOPELESS_LAG = Duration.ofSeconds(5);
+
     final Lane lane;
     final boolean counted;
 
@@ -28,6 +32,7 @@ final class Spell {
     private final long spanStart;
     private final long spanEnd;
     private boolean stopped;
+    private boolean overrun;
 
     Spell(Lane lane, boolean counted, long spanStart, long spanEnd) {
         this.lane = lane;
@@ -38,6 +43,11 @@ final class Spell {
 
     boolean stopped() {
         return stopped;
+    }
+
+    /** Whether it has stopped by itself, having fallen hopelessly behind. */
+    boolean overrun() {
+        return overrun;
     }
 
     /** No call begins or is retried from now on; attempts under way still get their answers. */
@@ -62,8 +72,15 @@ final class Spell {
     }
 
     void lagged(long plannedAt, long now) {
-        if (plannedAt >= spanStart) {
-            lagMicros.recordValue(Math.max(0, now - plannedAt) / 1_000);
+        // A warm-up may lag, as long as it does not keep the run from beginning.
+        long lag = now - Math.max(plannedAt, spanStart);
+        boolean hopeless = counted && lag > HOPELESS_LAG.toNanos();
+        if (plannedAt >= spanStart || hopeless) {
+            lagMicros.recordValue(Math.max(0, lag) / 1_000);
+        }
+        if (hopeless) {
+            overrun = true;
+            stopped = true;
         }
     }
 

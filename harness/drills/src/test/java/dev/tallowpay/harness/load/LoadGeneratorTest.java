@@ -31,7 +31,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -218,11 +223,17 @@ class LoadGeneratorTest {
         Population one = new Population(
                 "one", 1, Patience.of(Duration.ofSeconds(17)), Duration.ofSeconds(17), new Client.Ours(), Link.IDEAL);
         var thaw = new CompletableFuture<Reply>();
-        try (MockGateway frozen = new MockGateway(_ ->
-                        thaw.completeOnTimeout(DECLINED, 19, TimeUnit.SECONDS).join());
-                MockGateway other = new MockGateway(_ -> DECLINED)) {
+        var frozen = new AtomicInteger(-1);
+        IntFunction<MockGateway> freezingIfFirst = index -> new MockGateway(_ -> {
+            frozen.compareAndSet(-1, index);
+            return frozen.get() == index
+                    ? thaw.completeOnTimeout(DECLINED, 19, TimeUnit.SECONDS).join()
+                    : DECLINED;
+        });
+        try (MockGateway first = freezingIfFirst.apply(0);
+                MockGateway second = freezingIfFirst.apply(1)) {
             List<Request> requests =
-                    run(Stream.steady("few", one, 10, Mix.CHECKOUT), Duration.ofSeconds(19), frozen.url(), other.url());
+                    run(Stream.steady("few", one, 10, Mix.CHECKOUT), Duration.ofSeconds(19), first.url(), second.url());
 
             long leftUs = requests.stream()
                     .filter(request -> request.getAttempts(0).getStatus() == 0)
@@ -234,8 +245,55 @@ class LoadGeneratorTest {
             assertThat(requests)
                     .filteredOn(request -> request.getPlannedUs() > leftUs + 1_000)
                     .map(request -> request.getAttempts(0).getGateway())
-                    .containsOnly(1);
+                    .containsOnly(1 - frozen.get());
         }
+    }
+
+    @Test
+    void aDeviceKeepsToItsGatewayBetweenCalls() throws Exception {
+        List<MockGateway> gateways = IntStream.range(0, 24)
+                .mapToObj(_ -> new MockGateway(_ -> DECLINED))
+                .toList();
+        try {
+            List<Request> requests = run(
+                    Stream.steady("checkouts", OURS, 1_000, Mix.CHECKOUT),
+                    Duration.ofSeconds(2),
+                    gateways.stream().map(MockGateway::url).toArray(URI[]::new));
+
+            Collection<Set<Integer>> visited = requests.stream()
+                    .collect(groupingBy(
+                            Request::getShopper,
+                            mapping(request -> request.getAttempts(0).getGateway(), toSet())))
+                    .values();
+            // The stay of a few devices ends within these seconds.
+            assertThat(visited).filteredOn(some -> some.size() > 1).hasSizeLessThan(visited.size() / 10);
+            assertThat(visited.stream().flatMap(Set::stream).distinct()).hasSize(gateways.size());
+        } finally {
+            gateways.forEach(MockGateway::close);
+        }
+    }
+
+    @Test
+    void aGeneratorThatIsHopelesslyBehindEndsItsRunAndRecordsTheLag() throws Exception {
+        var heldUp = new AtomicBoolean();
+        RetryRule holdsUpItsLoop = (_, _, _, _, _, _) -> {
+            long until = System.nanoTime() + Spell.HOPELESS_LAG.plusSeconds(1).toNanos();
+            for (boolean first = !heldUp.getAndSet(true); first && System.nanoTime() < until; ) {
+                LockSupport.parkNanos(until - System.nanoTime());
+            }
+            return RetryRule.GIVE_UP;
+        };
+        Part part = new Part(folder, 0);
+        var workload = new Workload(7, Duration.ofHours(1), new Market(3, 100, 0, 0, 0), List.of(checkouts(OURS)));
+        var settings = new Settings(part, 1, HarnessClock.anchor(0), _ -> holdsUpItsLoop, _ -> {});
+        try (MockGateway gateway = new MockGateway(_ -> BOOKED);
+                LoadGenerator generator = LoadGenerator.open(
+                        new Target(List.of(gateway.url()), new byte[32], 0, null, false), workload, settings)) {
+            generator.run(Instant.now(), () -> true);
+            generator.audit();
+        }
+
+        assertThat(Json.read(part.loadLog(), LoadLog.class).lag().maxMs()).isGreaterThanOrEqualTo(5_000.0);
     }
 
     @Test

@@ -43,10 +43,10 @@ public abstract class Connection {
 
     private final int gateway;
     private @Nullable Connections<?> owner;
-    private List<Consumer<Dial>> waiting = new ArrayList<>(0);
+    private List<Consumer<Dial>> waiting = List.of();
 
     /** The first attempts that have waited for the dial from its outset. They are not in {@link #waiting}. */
-    private List<Consumer<Dial>> firsts = new ArrayList<>(0);
+    private List<Consumer<Dial>> firsts = List.of();
 
     private long begunAt;
     private long dialNanos;
@@ -57,7 +57,7 @@ public abstract class Connection {
     private long unheardSince;
     private boolean pinged;
     private long pingedAt;
-    private final List<Runnable> deferred = new ArrayList<>();
+    private List<Runnable> deferred = List.of();
 
     /** Since when the peer has owed something without a break. It owes nothing for a request that was cancelled. */
     private long owedSince;
@@ -73,7 +73,7 @@ public abstract class Connection {
     /** Runs at once if the connection is open. Only for one that {@link Connections} has just handed out. */
     public final void whenDialed(Consumer<Dial> then) {
         if (state == State.DIALING) {
-            waiting.add(then);
+            waiting = with(waiting, then);
             sent();
         } else {
             then.accept(Dial.OPENED);
@@ -83,7 +83,7 @@ public abstract class Connection {
     /** The same, and a call that has met no trouble yet may be told {@link Dial#BYPASSED}. */
     public final void whenDialed(boolean firstAttempt, Consumer<Dial> then) {
         if (firstAttempt && state == State.DIALING && ageNanos() <= OUTSET_NANOS) {
-            firsts.add(then);
+            firsts = with(firsts, then);
             sent();
         } else {
             whenDialed(then);
@@ -143,7 +143,7 @@ public abstract class Connection {
      * sent. A packet of its own would make a call that fails cost more than one that is served. A busy caller sends it now.
      */
     protected final void sendLater(Runnable write) {
-        deferred.add(write);
+        deferred = with(deferred, write);
         if (deferred.size() + underWay() >= MANY_UNHEARD) {
             sendDeferred();
         }
@@ -192,6 +192,17 @@ public abstract class Connection {
         sent();
     }
 
+    final void openFor(Connections<?> connections) {
+        owner = connections;
+        begunAt = connections.transport.nanos() - LONGEST_DIAL_NANOS;
+        state = State.OPEN;
+    }
+
+    /** Whether it is open, and neither end owes the other anything. */
+    final boolean idle() {
+        return state == State.OPEN && !retired && unheard == 0 && !pinged && deferred.isEmpty() && underWay() == 0;
+    }
+
     /** Whether its opening would move the device, and so must show that the peer is alive. */
     public final boolean movesDevice() {
         return owner().isSuccessor(this);
@@ -225,14 +236,32 @@ public abstract class Connection {
     }
 
     private void sendDeferred() {
-        deferred.forEach(Runnable::run);
-        deferred.clear();
+        if (!deferred.isEmpty()) {
+            List<Runnable> writes = deferred;
+            deferred = List.of();
+            writes.forEach(Runnable::run);
+        }
+    }
+
+    /** Most connections never need their lists, so an empty one is the shared, unmodifiable one. */
+    private static <T> List<T> with(List<T> list, T added) {
+        List<T> grown = list.isEmpty() ? new ArrayList<>() : list;
+        grown.add(added);
+        return grown;
     }
 
     private void watch() {
         if (!watched) {
             watched = true;
-            owner().transport.after(LOOK_NANOS, this::look);
+            owner().transport.after(LOOK_NANOS, new Look(this));
+        }
+    }
+
+    /** No lambda: under the load generator's compiler flags, one that captures is made by a call into the JVM. */
+    private record Look(Connection connection) implements Runnable {
+        @Override
+        public void run() {
+            connection.look();
         }
     }
 

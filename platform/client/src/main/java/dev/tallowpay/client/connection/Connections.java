@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * silent gateway that cannot be pinged, where an open connection shows nothing. Not thread-safe.
  */
 public final class Connections<C extends Connection> {
+    /** See {@link #rest}. */
+    public static final long RESTLESS = 0;
+
     final Transport<C> transport;
     final Unanswered unanswered = new Unanswered();
 
@@ -31,6 +34,25 @@ public final class Connections<C extends Connection> {
 
     public Home home() {
         return home;
+    }
+
+    /**
+     * All that there is to know of a device with nothing going on: it has one open connection, to its home, which owes it
+     * nothing. {@link #RESTLESS} for any other. A program that plays millions of devices keeps only this between their
+     * calls. Any other at rest with the same gateway becomes this one by {@link Home#wake}.
+     */
+    public long rest() {
+        boolean idle = all.size() == 1
+                && all.get(0).gateway() == home.gateway()
+                && all.get(0).idle()
+                && silentSeconds == 0;
+        return idle ? home.rest(transport.nanos()) : RESTLESS;
+    }
+
+    /** Takes a connection that has long been open. */
+    public void adopt(C connection) {
+        all.add(connection);
+        connection.openFor(this);
     }
 
     /**
@@ -58,7 +80,8 @@ public final class Connections<C extends Connection> {
 
     /** A connection that has room, and is open or being dialed. */
     public C to(int gateway) {
-        for (C connection : all) {
+        for (int i = 0; i < all.size(); i++) {
+            C connection = all.get(i);
             if (connection.gateway() == gateway && !connection.retired() && connection.hasRoom()) {
                 return connection;
             }

@@ -3,7 +3,9 @@ package dev.tallowpay.client.connection;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway at which a device's calls begin. Not thread-safe.
@@ -33,6 +35,13 @@ public final class Home {
     /** A client with more failed writes than this has too few scouts among its calls to matter. */
     private static final int MOST_WRITES = 1_000;
 
+    /** How {@link #rest} packs its fields, from the lowest bit. The rest is the time of the next draw, to 17 ms. */
+    private static final int CALLS_SHIFT = 15;
+
+    private static final int FAILURES_SHIFT = 21;
+    private static final long FAILING = 1 << 23;
+    private static final long DRAW_AT = -1L << 24;
+
     /**
      * Where a call begins.
      *
@@ -42,9 +51,10 @@ public final class Home {
 
     private final int gateways;
     private final RandomGenerator random;
+    private final IntSupplier anyGateway;
 
     /** The hashes of the writes that have failed here since the last call was served. */
-    private final Set<Integer> failedWrites = new HashSet<>();
+    private @Nullable Set<Integer> failedWrites;
 
     private int gateway;
     private long drawAt;
@@ -55,15 +65,54 @@ public final class Home {
     private int refuge = -1;
     private long leaveAt;
 
-    /** The first stay is a random part of a whole one, so that devices which start together do not move together. */
     public Home(int gateways, RandomGenerator random, long now) {
+        this(gateways, random, () -> random.nextInt(gateways), now);
+    }
+
+    /**
+     * The first stay is a random part of a whole one, so that devices which start together do not move together.
+     *
+     * @param anyGateway draws a home. Over all devices, each gateway must be equally likely
+     */
+    public Home(int gateways, RandomGenerator random, IntSupplier anyGateway, long now) {
         this.gateways = gateways;
         this.random = random;
-        this.gateway = random.nextInt(gateways);
+        this.anyGateway = anyGateway;
+        this.gateway = anyGateway.getAsInt();
         double part = random.nextDouble();
         this.drawAt = now + (long) (part * LEAST_STAY_NANOS);
         this.callsToDraw = (int) (part * LEAST_CALLS);
         this.scoutAt = now;
+    }
+
+    /** The home of a device for which {@link Connections#rest} has returned this. */
+    public static int gatewayOf(long rest) {
+        return field(rest, 0, CALLS_SHIFT);
+    }
+
+    /** Becomes the home for which {@link #rest} has returned this. It must be at rest itself. */
+    public void wake(long rest) {
+        gateway = gatewayOf(rest);
+        callsToDraw = field(rest, CALLS_SHIFT, FAILURES_SHIFT) - 2;
+        failures = field(rest, FAILURES_SHIFT, FAILURES_SHIFT + 2);
+        failing = (rest & FAILING) != 0;
+        drawAt = rest & DRAW_AT;
+    }
+
+    private static int field(long rest, int from, int to) {
+        return (int) (rest >>> from) & ((1 << (to - from)) - 1);
+    }
+
+    /** All that it knows, or {@link Connections#RESTLESS} while it is scouting. The count of calls is stored as 1 or more. */
+    public long rest(long now) {
+        if (refuge >= 0 || failedWrites != null || now - scoutAt < 0 || gateway >= 1 << CALLS_SHIFT) {
+            return Connections.RESTLESS;
+        }
+        return (drawAt & DRAW_AT)
+                | (failing ? FAILING : 0)
+                | ((long) Math.min(failures, FAILURES_PER_SCOUT) << FAILURES_SHIFT)
+                | ((callsToDraw + 2L) << CALLS_SHIFT)
+                | gateway;
     }
 
     /** Any gateway but this one, unless it is the only one. */
@@ -94,8 +143,11 @@ public final class Home {
         if (at == gateway && UNANSWERED.contains(code)) {
             failing = true;
             failures++;
-            if (write != 0 && failedWrites.size() < MOST_WRITES) {
-                failedWrites.add(write);
+            if (write != 0) {
+                failedWrites = failedWrites == null ? new HashSet<>() : failedWrites;
+                if (failedWrites.size() < MOST_WRITES) {
+                    failedWrites.add(write);
+                }
             }
         }
     }
@@ -110,7 +162,7 @@ public final class Home {
         failures = 0;
         scoutAt = now + SCOUT_INTERVAL_NANOS;
         int other = another();
-        return new Start(other, other != gateway && failedWrites.contains(write));
+        return new Start(other, other != gateway && failedWrites != null && failedWrites.contains(write));
     }
 
     /** Counts a call, and returns where the device should be: its home, until the stay is over. */
@@ -121,7 +173,7 @@ public final class Home {
         }
         callsToDraw = LEAST_CALLS;
         drawAt = now + LEAST_STAY_NANOS;
-        return random.nextInt(gateways);
+        return anyGateway.getAsInt();
     }
 
     int another() {
@@ -133,6 +185,6 @@ public final class Home {
         failing = false;
         failures = 0;
         refuge = -1;
-        failedWrites.clear();
+        failedWrites = null;
     }
 }

@@ -38,6 +38,18 @@ class ConnectionsTest implements Transport<ConnectionsTest.Fake> {
     }
 
     @Test
+    void aDeviceRestsOnlyWhileNothingIsGoingOn() {
+        assertThat(device.rest()).isEqualTo(Connections.RESTLESS);
+        Fake own = connected().request();
+        assertThat(device.rest()).isEqualTo(Connections.RESTLESS);
+        own.answer();
+        assertThat(device.rest()).isNotEqualTo(Connections.RESTLESS);
+
+        own.request().timeOut();
+        assertThat(device.rest()).as("it must remember the silence").isEqualTo(Connections.RESTLESS);
+    }
+
+    @Test
     void aTimeoutSendsNothingAndKeepsTheConnection() {
         Fake own = connected().request();
         pass(2);

@@ -2,7 +2,9 @@ package dev.tallowpay.client.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 class HomeTest {
@@ -23,6 +25,38 @@ class HomeTest {
 
         assertThat(elsewhere).isEqualTo(60);
         assertThat(home.gateway()).isEqualTo(first);
+    }
+
+    @Test
+    void aHomeThatRestsBetweenItsCallsChoosesAsOneThatDoesNot() {
+        var events = new Random(2);
+        var twinsRandom = new Random(1);
+        IntSupplier anyGateway = () -> twinsRandom.nextInt(4);
+        Home twin = new Home(4, twinsRandom, anyGateway, 0);
+        long stranger = new Home(4, events, 0).rest(0);
+        int rests = 0;
+        // Calls are so far apart that the count of them ends each stay, and not its time, which rest rounds.
+        for (long now = 200 * SECOND; now < 100_000 * SECOND; now += 10 * SECOND) {
+            int at = home.start(READ, now).gateway();
+            assertThat(twin.start(READ, now).gateway()).isEqualTo(at);
+            assertThat(twin.draw(now)).isEqualTo(home.draw(now));
+            boolean served = events.nextBoolean();
+            for (Home each : List.of(home, twin)) {
+                if (served) {
+                    each.served(at, now);
+                } else {
+                    each.failed(at, READ, "stalled");
+                }
+            }
+            long rest = twin.rest(now);
+            if (rest != Connections.RESTLESS) {
+                twin.wake(stranger);
+                twin.wake(rest);
+                rests++;
+            }
+        }
+
+        assertThat(rests).isBetween(5_000, 9_900);
     }
 
     @Test

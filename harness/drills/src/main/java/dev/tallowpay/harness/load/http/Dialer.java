@@ -112,7 +112,7 @@ public final class Dialer {
                         channel.pipeline().addLast(handlers);
                     }
                 })
-                .connect(to.socket());
+                .connect(to.socket(), http2 ? null : sockets.source(to.socket()));
         return dial.addListener(_ -> {
             if (dial.isSuccess()) {
                 mostOpen.accumulateAndGet(open.incrementAndGet(), Math::max);

@@ -15,8 +15,13 @@ public interface Exchange {
 
     void answered(Answer answer, Inbox.Reading reading);
 
-    /** The request left, and then its stream or connection was reset. */
+    /** The request left, and then its connection closed. */
     void lost();
+
+    /** The request left, and then its stream alone was reset. */
+    default void reset() {
+        lost();
+    }
 
     /** The gateway never saw the request: no connection could be made, or it was leaving and said so. */
     void unreachable();

@@ -29,6 +29,15 @@ public final class Gateway {
     /** A port that has just refused a connection would refuse the next device's too. */
     private static final long REFUSAL_HOLDS_NANOS = 20_000_000;
 
+    /** A device that waits to hear from the gateway. It is told one thing or the other, once. */
+    interface Listener {
+        /** The gateway's process has replied to a PING. */
+        void replied();
+
+        /** Its port is closed. */
+        void refused();
+    }
+
     private final EventLoop loop;
     private final Inbox inbox;
     private final Dialer dialer;
@@ -39,6 +48,12 @@ public final class Gateway {
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
     private List<Runnable> pings = new ArrayList<>();
     private @Nullable Http2Connection current;
+    private List<Listener> listeners = new ArrayList<>();
+
+    /** Where a PING has gone for all the listeners. */
+    private @Nullable Http2Connection pingedOn;
+
+    private boolean lastDialTimedOut;
     private boolean dialing;
     private long dialedAt;
     private long now = System.nanoTime();
@@ -74,9 +89,25 @@ public final class Gateway {
         http1.send(exchange);
     }
 
-    /** Runs the task if and when the gateway's process replies to a PING. */
-    public void ping(Runnable onReply) {
-        pings.add(onReply);
+    /** One PING serves all who listen, and is repeated on each connection that replaces a quiet one. */
+    void listen(Listener listener) {
+        listeners.add(listener);
+        pingedOn = null;
+    }
+
+    /** Whether the gateway has closed its connections, or said that it will. */
+    boolean hasClosed() {
+        return current != null && !current.open();
+    }
+
+    /** Whether even its kernel is silent. */
+    boolean dropsPackets() {
+        return lastDialTimedOut;
+    }
+
+    /** Runs the task at the start of a tick. */
+    void soon(Runnable task) {
+        inbox.add(now, task);
     }
 
     /** Asks in a frame of its own, and gives the answer if and when the gateway's process replies. */
@@ -85,7 +116,7 @@ public final class Gateway {
             current.askForRoom(onReply, now);
         } else {
             // The PING opens a connection, if one can be had.
-            ping(() -> askForRoom(onReply));
+            pings.add(() -> askForRoom(onReply));
         }
     }
 
@@ -101,7 +132,7 @@ public final class Gateway {
         while (!waiting.isEmpty() && dialHangs()) {
             overflow(waiting.remove());
         }
-        if (!pings.isEmpty()) {
+        if (!pings.isEmpty() || !listeners.isEmpty()) {
             flushPings();
         }
         if (current != null) {
@@ -133,13 +164,30 @@ public final class Gateway {
 
     private void flushPings() {
         if (current != null && current.open()) {
-            current.ping(pings, now);
-            pings = new ArrayList<>();
+            if (!pings.isEmpty() || !current.equals(pingedOn)) {
+                pingedOn = current;
+                pings.add(this::replied);
+                current.ping(pings, now);
+                pings = new ArrayList<>();
+            }
         } else if (now - refusedAt < REFUSAL_HOLDS_NANOS) {
             pings.clear();
+            List<Listener> refused = takeListeners();
+            soon(() -> refused.forEach(Listener::refused));
         } else {
             dial();
         }
+    }
+
+    private void replied() {
+        lastDialTimedOut = false;
+        takeListeners().forEach(Listener::replied);
+    }
+
+    private List<Listener> takeListeners() {
+        List<Listener> taken = listeners;
+        listeners = new ArrayList<>();
+        return taken;
     }
 
     private @Nullable Http2Connection withRoom() {
@@ -196,6 +244,7 @@ public final class Gateway {
 
     private void dialed(Http2Connection connection, ChannelFuture dial) {
         dialing = false;
+        lastDialTimedOut = dial.cause() instanceof ConnectTimeoutException;
         if (dial.isSuccess() && connection.open()) {
             connections.add(connection);
             current = connection;
@@ -212,14 +261,13 @@ public final class Gateway {
             }
             return;
         }
-        boolean timedOut = dial.cause() instanceof ConnectTimeoutException;
-        if (!timedOut) {
+        if (!lastDialTimedOut) {
             refusedAt = now;
         }
         pings.clear();
         List<Exchange> failed = List.copyOf(waiting);
         waiting.clear();
-        if (timedOut && current != null && current.open()) {
+        if (lastDialTimedOut && current != null && current.open()) {
             // The network drops everything. On a connection of its own, each would have been sent and lost.
             failed.forEach(Gateway::vanish);
         } else {

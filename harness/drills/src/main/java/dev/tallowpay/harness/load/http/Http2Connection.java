@@ -319,7 +319,7 @@ final class Http2Connection {
         public void onReset(int id) {
             Stream stream = streams.remove(id);
             if (stream != null) {
-                stream.exchange.lost();
+                stream.exchange.reset();
             }
         }
 

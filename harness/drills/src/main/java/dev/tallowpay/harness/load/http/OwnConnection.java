@@ -1,6 +1,5 @@
 package dev.tallowpay.harness.load.http;
 
-import dev.tallowpay.client.connection.Connection;
 import dev.tallowpay.client.connection.Dial;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
@@ -8,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** An HTTP/2 connection that one device has to itself. Its socket is in a {@link SocketHolder}. */
-public final class OwnConnection extends Connection implements Wire, RemoteSocket {
+public final class OwnConnection extends DeviceConnection implements Wire, RemoteSocket {
     private final Switchboard switchboard;
     private final Trunk trunk;
     private final int number;
@@ -25,11 +24,13 @@ public final class OwnConnection extends Connection implements Wire, RemoteSocke
         number = trunk.dial(this, gateway, true);
     }
 
+    @Override
     public void send(Exchange exchange) {
         http2.send(exchange, System.nanoTime());
         sent();
     }
 
+    @Override
     public void askForRoom(Consumer<Boolean> onReply) {
         http2.askForRoom(onReply, System.nanoTime());
         asked();

@@ -138,7 +138,7 @@ public final class SocketHolder extends SimpleChannelInboundHandler<ByteBuf> {
                 .setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, http2 ? (int) Dial.CONNECT_TIMEOUT.toMillis() : 0);
         switchboard.eventLoop().register(socket);
         socket.closeFuture().addListener(_ -> switchboard.eventLoop().execute(() -> ended(number, reporter)));
-        socket.connect(to.socket()).addListener(dial -> {
+        socket.connect(to.socket(), http2 ? null : sockets.source(to.socket())).addListener(dial -> {
             if (!dial.isSuccess()) {
                 sockets.failed(dial.cause());
                 socket.close();

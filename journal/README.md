@@ -46,6 +46,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
 - [A connection for each device](a-connection-each.md): what one costs, and how our client's handshakes fed an outage.
 - [Devices keep their connections](devices-keep-their-connections.md): a client that sends once, and paced handshakes.
+- [Devices date their calls](devices-date-their-calls.md): how our client learns a gateway's clock.
+- [The drills' devices choose gateways](devices-choose-gateways.md): the client's own code for 2 million of them, and callers who reconnect.
 - [Sign-in](sign-in.md): providers' tokens, the account of a `sub`, floods of bad tokens, and CORS.
 - [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
 - [A full gateway](full-gateway.md): whose requests it reads, and why some started late.

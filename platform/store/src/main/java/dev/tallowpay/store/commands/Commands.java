@@ -139,7 +139,7 @@ public final class Commands {
         Command command = request.getCommand();
         switch (command.getKindCase()) {
             case WRITE -> answer.mergeFrom(write(request));
-            case RESERVE -> answer.mergeFrom(reserve(command.getReserve(), request.getAfterMs()));
+            case RESERVE -> answer.mergeFrom(reserve(request));
             case BAR -> {
                 parts.bars.raise(RequestChecks.check(command.getBar(), step.timeMs()));
                 changing();
@@ -250,7 +250,9 @@ public final class Commands {
         return barred == null ? write : write.toBuilder().setReject(barred).build();
     }
 
-    private Answer reserve(Reserve reserve, long pricedMs) {
+    private Answer reserve(Request request) {
+        Reserve reserve = request.getCommand().getReserve();
+        long pricedMs = request.getAfterMs();
         RequestChecks.check(reserve);
         byte[] merchant = holdings.requireOpen(Parties.keyOf(Names.merchant(reserve.getMerchant())));
         changing();
@@ -258,7 +260,9 @@ public final class Commands {
             return Answers.rejected(Rejection.Reason.HISTORY_LOST);
         }
         Rejection barred = parts.bars.objectionTo(reserve.getMerchant(), reserve.getLinesList(), pricedMs);
-        return barred == null ? parts.stock.reserve(merchant, reserve) : Answers.rejected(barred);
+        return barred == null
+                ? parts.stock.reserve(merchant, reserve, request.getReservationRoomBytes())
+                : Answers.rejected(barred);
     }
 
     private void fence(Request request) {

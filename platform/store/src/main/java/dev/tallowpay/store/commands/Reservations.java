@@ -29,10 +29,13 @@ import org.jspecify.annotations.Nullable;
  * become rows. Merchants are given by their keys.
  */
 public final class Reservations {
-    /** About 50 MiB of heap. They pile up only while shoppers' groups or the ledgers are away. */
-    private static final int MOST = 100_000;
+    /** What a leader allows them. They pile up only while shoppers' groups or the ledgers are away. */
+    public static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-    private static final int MOST_OF_A_MERCHANT = MOST / 2;
+    /** Beside its record. It is part of the format. */
+    private static final int HEAP_OF_ONE = 500;
+
+    private static final int MOST = 100_000;
 
     /** Callers choose some of these, and could make their hashes collide. A hash map then falls back on their order. */
     private static final class Name implements Comparable<Name> {
@@ -72,6 +75,18 @@ public final class Reservations {
         }
     }
 
+    private record Usage(int reservations, long bytes) {
+        static final Usage NONE = new Usage(0, 0);
+
+        Usage with(Open open, int sign) {
+            return new Usage(reservations + sign, bytes + (long) sign * (HEAP_OF_ONE + open.record().length));
+        }
+
+        boolean isBelow(int most, long roomBytes) {
+            return reservations < most && (roomBytes == 0 || bytes < roomBytes);
+        }
+    }
+
     private record Count(Name merchant, long id) implements Comparable<Count> {
         @Override
         public int compareTo(Count other) {
@@ -83,9 +98,10 @@ public final class Reservations {
     private final GroupRecord.Builder group;
     private final Map<Name, Open> byRow = new LinkedHashMap<>();
     private final Map<Name, Open> byAttempt = new HashMap<>();
-    private final Map<Name, Integer> counts = new HashMap<>();
+    private final Map<Name, Usage> usages = new HashMap<>();
     private final Map<Count, Long> reservedUnits = new HashMap<>();
     private final Map<Name, Open> unsaved = new LinkedHashMap<>();
+    private Usage total = Usage.NONE;
 
     /** Call before any entry is applied. */
     public Reservations(Table table, GroupRecord.Builder group) {
@@ -106,15 +122,17 @@ public final class Reservations {
     }
 
     public boolean anyOf(byte[] merchant) {
-        return counts.containsKey(new Name(merchant));
+        return usages.containsKey(new Name(merchant));
     }
 
     long unitsOf(byte[] merchant, long count) {
         return reservedUnits.getOrDefault(new Count(new Name(merchant), count), 0L);
     }
 
-    boolean haveRoomFor(byte[] merchant) {
-        return byRow.size() < MOST && counts.getOrDefault(new Name(merchant), 0) < MOST_OF_A_MERCHANT;
+    /** One merchant may have half. A room of 0 sets no bound in bytes. */
+    boolean haveRoomFor(byte[] merchant, long roomBytes) {
+        return total.isBelow(MOST, roomBytes)
+                && usages.getOrDefault(new Name(merchant), Usage.NONE).isBelow(MOST / 2, roomBytes / 2);
     }
 
     @Nullable
@@ -146,7 +164,7 @@ public final class Reservations {
                 record.toByteArray());
         byRow.put(open.row(), open);
         byAttempt.put(open.attempt(), open);
-        counts.merge(open.merchant(), 1, Integer::sum);
+        count(open, 1);
         tally(open.merchant(), record.getUnitsList(), 1);
         unsaved.put(open.row(), open);
     }
@@ -159,13 +177,21 @@ public final class Reservations {
         }
         // A move may bring an attempt's next reservation before the end of its last.
         byAttempt.remove(open.attempt(), open);
-        counts.computeIfPresent(open.merchant(), (_, count) -> count == 1 ? null : count - 1);
+        count(open, -1);
         if (unsaved.remove(open.row()) == null) {
             table.delete(row);
         }
         List<Units> units = open.parse().getUnitsList();
         tally(open.merchant(), units, -1);
         return units;
+    }
+
+    private void count(Open open, int sign) {
+        total = total.with(open, sign);
+        usages.compute(open.merchant(), (_, before) -> {
+            Usage after = (before == null ? Usage.NONE : before).with(open, sign);
+            return after.reservations() == 0 ? null : after;
+        });
     }
 
     private void tally(Name merchant, List<Units> units, long sign) {
@@ -220,7 +246,7 @@ public final class Reservations {
     public void save() {
         unsaved.values().forEach(open -> table.put(open.row().bytes, open.record()));
         group.setReservingSlots(
-                Slots.of(counts.keySet().stream().mapToInt(merchant -> StorageKeys.slot(merchant.bytes)))
+                Slots.of(usages.keySet().stream().mapToInt(merchant -> StorageKeys.slot(merchant.bytes)))
                         .toBytes());
         unsaved.clear();
     }

@@ -23,7 +23,7 @@ import java.util.Map;
 
 /** Sets units aside on their merchant's shard. A reservation ends only by a notice from the shopper's or a recount, and never by time. */
 public record Stock(Shelves shelves, Reservations reservations, Step step) {
-    Answer reserve(byte[] merchant, Reserve reserve) {
+    Answer reserve(byte[] merchant, Reserve reserve, long roomBytes) {
         ReservationRecord open = reservations.find(
                 merchant, reserve.getShopper(), reserve.getKey().getText());
         if (open != null) {
@@ -71,7 +71,7 @@ public record Stock(Shelves shelves, Reservations reservations, Step step) {
         if (limited.isEmpty()) {
             return reserved(0);
         }
-        if (!reservations.haveRoomFor(merchant)) {
+        if (!reservations.haveRoomFor(merchant, roomBytes)) {
             return Answers.rejected(Rejection.Reason.BACKLOGGED);
         }
         for (int i = 0; i < limited.size(); i++) {

@@ -38,6 +38,9 @@ public final class KnownCommands {
     /** From this one on, an outage of the archive can put off the expiry of holds. */
     public static final int REPRIEVE_FORMAT = 6;
 
+    /** From this one on, open reservations are bounded in bytes. */
+    public static final int ROOM_FORMAT = 6;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 6;
 
@@ -109,6 +112,7 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_6 = """
+            Request 9
             Command 17 18 19
             Bar 1 2
             Bar.Item 1 2 3

@@ -11,6 +11,8 @@ import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.commands.Commands;
 import dev.tallowpay.store.commands.Parts;
+import dev.tallowpay.store.commands.Reservations;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.queries.Queries;
 import dev.tallowpay.store.requests.FlatCheckout;
@@ -97,6 +99,9 @@ final class Shard implements AutoCloseable {
                 fetches.addAll(fetchesFor(checkout, parsed));
             }
             recalled = checkout == null ? recall(parsed) : parts.recall.of(checkout);
+            if (parsed.hasReserve() && record.getFormat() >= KnownCommands.ROOM_FORMAT) {
+                found.setReservationRoomBytes(Reservations.ROOM_BYTES);
+            }
             if (checkout != null) {
                 found.setSerial(UnsafeByteOperations.unsafeWrap(checkout.serial()));
             }

@@ -162,6 +162,37 @@ class ShopLimitsTest {
     }
 
     @Test
+    void openReservationsAreBoundedInBytesByTheRoomThatTheLeaderLogs() throws IOException {
+        String sku = "x".repeat(1_000);
+        for (String merchant : List.of(MERCHANT, MERCHANTS.getLast())) {
+            merchants.ask(changed(
+                    putProduct(merchant, "put", sku, 7),
+                    write -> write.getPutProductBuilder().setStock(1_000)));
+        }
+        assertThat(Request.parseFrom(merchants.prepare(reserving(MERCHANT, sku, 0)
+                                .clearReservationRoomBytes()
+                                .build()))
+                        .getReservationRoomBytes())
+                .isBetween(1L, Runtime.getRuntime().maxMemory() / 8);
+
+        List<Answer> answers = merchants.applyEntry(IntStream.range(0, 100)
+                .mapToObj(i -> reserving(MERCHANT, sku, i).build())
+                .toList());
+        merchants.reopen();
+
+        assertThat(answers).filteredOn(Answer::hasReserved).hasSizeBetween(25, 50);
+        assertThat(merchants.decide(reserving(MERCHANT, sku, 100).build())).isEqualTo(Outcome.BACKLOGGED);
+        assertThat(merchants.ask(reserving(MERCHANTS.getLast(), sku, 0).build()).hasReserved())
+                .isTrue();
+    }
+
+    private static Request.Builder reserving(String merchant, String sku, int key) {
+        Request.Builder request = reserveFor(transfer(SHOPPER, "k" + key, merchant, 7)).toBuilder();
+        request.getCommandBuilder().getReserveBuilder().getLinesBuilder(0).setSku(sku);
+        return request.setReservationRoomBytes(100_000);
+    }
+
+    @Test
     void aCrowdOfHoldsExpiresOverSeveralTicksAndARestart() throws IOException {
         shoppers.applyEntry(IntStream.range(0, 600).mapToObj(i -> held("k" + i)).toList());
         shoppers.settleWith(merchants);

@@ -67,7 +67,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - S13 The locale changes nothing, and a clock set back freezes no merge or stop. [CHANGELOG]
 - S14 A checkout takes about 210 bytes (earlier 190), and a replica 2.5 times its heap (earlier 2.4). [deployment]
 - S15 Five replicas serve with two down, start with one down, and survive two old disks. [store]
-- S16 Archived payments answer as before. Checkouts need no archive. A local copy goes only once the object has been compared with it, and a bad object gives 503. [archive] Since [a fix for keys that paid twice](bugs/record-late-archive-lets-keys-pay-again.md), the second sentence is broken after a cold start.
+- S16 Archived payments answer as before. Checkouts need no archive. A local copy goes only once the object has been compared with it, and a bad object gives 503. [archive] A cold start is the exception, and a stated limit. No setting or answer of the archive ends a replica, and `init`, `up` and `apply` refuse a new one that the nodes cannot use. `init` of a new cluster on several machines needs `archive`, or `none`.
 
 ## Overload and time
 
@@ -156,7 +156,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - R5 A restore revives no retired token key. Earlier it took the newest, or exited in doubt; now a backup holds none. [backup]
 - R6 `books` fails on wrong sums, overdrafts and disagreeing shards. `accept-loss` balances them, recounts stock, and can be repeated. It first lists, durably, every archived write that it gives up. [backup], [money]
 - R7 Data and backups of formats 1 to 3 open with every answer unchanged, and stay until their conversion is durable. Earlier, 0.4.0 upgraded node by node. [converting], [CHANGELOG]
-- R8 The archive alone restores any time within `keep_days`, but for the last seconds: every write dated up to the cut, and none later. A wrong or missing object is an error. The leader finds one that the latest time needs, and sends a base that does without it. The lag outlasts elections and restarts. [continuous-backup]
+- R8 The archive alone restores any time within `keep_days`, but for the last seconds: every write dated up to the cut, and none later. A wrong or missing object is an error, and so is a listing that cannot be finished. Throttling or a broken download is ridden out. The leader finds one that the latest time needs, and sends a base that does without it. The lag outlasts elections and restarts. [continuous-backup]
 - R9 Later upgrades go host by host, and can be taken back until the last node. [operations]
 
 ## Harness

@@ -203,6 +203,11 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [An election ends `accept-loss`](accept-loss-ends-at-an-election.md)
 - [An outage of the archive stops readers with old cursors](archive-outage-stops-old-cursors.md)
 - [A new place for an S3 archive ended a group's leader](archive-move-ends-leader.md)
+- [`apply` accepted a bucket for which the nodes had no keys](public-applied-bucket-lacks-keys.md)
+- [Another program's `~/.aws/config` ended each leader](public-aws-config-ends-replicas.md)
+- [A listing that was cut short restored old data](public-cut-listing-restores-old-data.md)
+- [In S3, the continuous backup slowed down as the cluster aged](public-old-marks-slow-every-upload.md)
+- [One broken download ended a whole restore](public-one-reset-ends-restore.md)
 - [A leader shipped on behind a damaged object of its archived log](ops-damaged-log-object-goes-unnoticed.md)
 - [Open: `up` applies a whole edit early if the archive has moved](ops-moved-archive-hides-lost-history.md)
 - [An empty piece in the archive stopped all further bases](public-empty-piece-stops-bases.md)

@@ -16,7 +16,7 @@ puts an object there under the folder's name, which succeeds for one copy alone.
 | Refuse any archive that holds a cluster | Several clusters may share one, and a new `init` is a deliberate act. |
 | No expiry, as [argued before](record-K4-early-copies-on-every-host.md) | It was turned down for missing an early second start. But the real case is an image that is months old, and a late first start costs one command. |
 
-**Still open:** no archive, and the second start within that hour. Take two runs: in one the folder is first started after 30 minutes; in the other it was also started after 5, on machines that are gone.
+**A limit:** no archive, and the second start within that hour. Take two runs: in one the folder is first started after 30 minutes; in the other it was also started after 5, on machines that are gone.
 At minute 30 every file, clock and answer is the same in both. The first must begin, so the second does. A shorter limit only moves the line.
 
-**Tests.** `FoundingPermitTest`, and for what is open [the script](../../harness/finds/record-K4-early-copies-on-new-machines/run).
+**Tests.** `FoundingPermitTest`, and for the limit [the script](../../harness/finds/record-K4-early-copies-on-new-machines/run).

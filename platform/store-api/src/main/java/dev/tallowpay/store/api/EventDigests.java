@@ -18,20 +18,29 @@ public final class EventDigests {
     private EventDigests() {}
 
     public static long of(Entry entry) {
-        MessageDigest digest = Names.newSha256();
-        digest.update(ByteBuffer.allocate(3 * Long.BYTES)
-                .putLong(entry.getKindValue())
-                .putLong(entry.getTimeMs())
-                .putLong(entry.getChange())
-                .array());
-        digest.update(entry.getSerial().toByteArray());
-        digest.update(Names.subject(entry.getCounterparty()).getBytes(UTF_8));
-        if (entry.getTransitMs() != 0) {
-            digest.update(ByteBuffer.allocate(1 + Long.BYTES)
-                    .put((byte) 0)
-                    .putLong(entry.getTransitMs())
-                    .array());
+        return of(
+                entry.getKindValue(),
+                entry.getTimeMs(),
+                entry.getChange(),
+                entry.getTransitMs(),
+                entry.getSerial().asReadOnlyByteBuffer(),
+                UTF_8.encode(Names.subject(entry.getCounterparty())));
+    }
+
+    /** For an entry that is not parsed. The counterparty is given by its subject. */
+    public static long of(
+            int kind, long timeMs, long change, long transitMs, ByteBuffer serial, ByteBuffer counterparty) {
+        ByteBuffer text = ByteBuffer.allocate(4 * Long.BYTES + 1 + serial.remaining() + counterparty.remaining())
+                .putLong(kind)
+                .putLong(timeMs)
+                .putLong(change)
+                .put(serial)
+                .put(counterparty);
+        if (transitMs != 0) {
+            text.put((byte) 0).putLong(transitMs);
         }
+        MessageDigest digest = Names.SHA_256.get();
+        digest.update(text.flip());
         return ByteBuffer.wrap(digest.digest()).getLong() | 1;
     }
 }

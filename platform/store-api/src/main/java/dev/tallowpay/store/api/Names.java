@@ -25,7 +25,7 @@ public final class Names {
     private static final Pattern BASE64_FORM = Pattern.compile("([A-Za-z0-9_-]{4}){4,}");
     public static final int SERIAL_BYTES = 12;
 
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Names::newSha256);
+    static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Names::newSha256);
 
     private Names() {}
 

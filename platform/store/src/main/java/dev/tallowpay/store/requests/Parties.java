@@ -3,6 +3,7 @@ package dev.tallowpay.store.requests;
 import static dev.tallowpay.store.requests.Fields.BYTES;
 import static dev.tallowpay.store.requests.Fields.TAG;
 
+import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
@@ -51,6 +52,12 @@ public final class Parties {
                         && (role != Party.OTHER_FIELD_NUMBER || roleOf(Span.of(subject)) == role),
                 "an owner is empty, too long or misspelled");
         return StorageKeys.owner(subject);
+    }
+
+    /** Of a serialized party that the store has taken. No bytes if there is none. */
+    public static Span subjectOf(Span party) {
+        FieldReader role = new FieldReader(party);
+        return role.next() ? Span.join(PREFIXES[role.number() - 1], role.span()) : Span.EMPTY;
     }
 
     /** Throws {@link InvalidRequest} if it can be no owner. */

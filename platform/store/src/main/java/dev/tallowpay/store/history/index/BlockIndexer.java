@@ -2,15 +2,14 @@ package dev.tallowpay.store.history.index;
 
 import com.google.protobuf.WireFormat;
 import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.BlockVisitor;
 import dev.tallowpay.store.history.segment.EntryNames;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the items for a slot's blocks, which come one after the other. */
 public final class BlockIndexer implements BlockVisitor {
@@ -28,6 +27,7 @@ public final class BlockIndexer implements BlockVisitor {
     private boolean isShopper;
     private long ownerHash;
     private long lastSequence;
+    private @Nullable EntryNames last;
 
     public BlockIndexer(NewItems items, int slot, long seed, int firstBlock, Placer placer) {
         this.items = items;
@@ -42,7 +42,7 @@ public final class BlockIndexer implements BlockVisitor {
     }
 
     @Override
-    public void owner(Span subject, Span party) {
+    public void owner(Span subject, Span party) throws IOException {
         endOwner();
         owner = party;
         isShopper = WireFormat.getTagFieldNumber(party.array()[party.offset()]) == Party.SHOPPER_FIELD_NUMBER;
@@ -52,6 +52,7 @@ public final class BlockIndexer implements BlockVisitor {
     @Override
     public void entry(long sequence, EntryNames entry) throws IOException {
         lastSequence = sequence;
+        last = entry;
         if (entry.key().length() > 0) {
             addKey(entry.keySerial());
         }
@@ -76,7 +77,6 @@ public final class BlockIndexer implements BlockVisitor {
     @Override
     public void block(BlockFrame frame) throws IOException {
         endOwner();
-        frame.forEachLastEntry(this::addLastEntry);
         items.add(placer.place(frame));
         block++;
     }
@@ -89,16 +89,12 @@ public final class BlockIndexer implements BlockVisitor {
         items.add(IndexKind.CREDITS, slot, IndexHashes.credit(seed, ownerHash, payer, entry.serial()), block, 0);
     }
 
-    private void addLastEntry(Party party, Event last) {
-        long hash = IndexHashes.lastEntry(
-                seed, IndexHashes.owner(seed, party), last.getSequence(), EventDigests.of(last.getEntry()));
-        items.add(IndexKind.CREDITS, slot, hash, block, 0);
-    }
-
-    private void endOwner() {
-        if (lastSequence > 0) {
+    private void endOwner() throws IOException {
+        if (last != null) {
             items.add(IndexKind.PAGES, slot, ownerHash, lastSequence, block);
-            lastSequence = 0;
+            long hash = IndexHashes.lastEntry(seed, ownerHash, lastSequence, last.digest());
+            items.add(IndexKind.CREDITS, slot, hash, block, 0);
+            last = null;
         }
     }
 }

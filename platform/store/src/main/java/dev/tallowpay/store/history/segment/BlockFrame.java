@@ -3,7 +3,6 @@ package dev.tallowpay.store.history.segment;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Block;
-import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
@@ -11,7 +10,6 @@ import dev.tallowpay.store.history.files.FinishedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -90,37 +88,18 @@ public record BlockFrame(byte[] bytes) {
         return OwnerPart.NONE;
     }
 
-    /** Tells of each owner that has entries here. */
-    public void forEachLastEntry(BiConsumer<Party, Event> action) throws IOException {
+    public void visit(BlockVisitor visitor) throws IOException {
         long baseMs = 0;
         for (WireFields block = body(); block.next(); ) {
-            if (block.number == Block.BASE_MS_FIELD_NUMBER) {
-                baseMs = block.varint;
-                continue;
-            }
-            OwnerPart part = new OwnerPart(block.inner(), baseMs);
-            WireFields first = block.inner();
-            long last = part.endSequence() - 1;
-            if (last >= part.firstSequence() && first.next()) {
-                action.accept(
-                        first.parse(Party.parser()),
-                        Event.newBuilder()
-                                .setSequence(last)
-                                .setEntry(part.entry(last))
-                                .build());
-            }
-        }
-    }
-
-    public void visit(BlockVisitor visitor) throws IOException {
-        for (WireFields block = body(); block.next(); ) {
+            baseMs = block.number == Block.BASE_MS_FIELD_NUMBER ? block.varint : baseMs;
             long sequence = 0;
             for (WireFields part = block.inner(); part.next(); ) {
                 switch (part.number) {
                     case OwnerHistory.OWNER_FIELD_NUMBER ->
                         visitor.owner(Span.of(Names.subject(part.parse(Party.parser()))), part.contents());
                     case OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER -> sequence = part.varint;
-                    case OwnerHistory.ENTRIES_FIELD_NUMBER -> visitor.entry(sequence++, EntryNames.read(part.inner()));
+                    case OwnerHistory.ENTRIES_FIELD_NUMBER ->
+                        visitor.entry(sequence++, EntryNames.read(part.inner(), baseMs));
                     default -> visitor.key(part.parse(SettledKey.parser()));
                 }
             }

@@ -7,7 +7,7 @@ import java.io.IOException;
 /** Is told what each block holds, and then of the block. */
 public interface BlockVisitor {
     /** The entries and keys that follow are this owner's. The serialized party is good until the next one. */
-    void owner(Span subject, Span party);
+    void owner(Span subject, Span party) throws IOException;
 
     void entry(long sequence, EntryNames entry) throws IOException;
 

@@ -156,7 +156,7 @@ public final class OwnerPart {
     }
 
     private ByteString serialOf(Range entry) throws InvalidProtocolBufferException {
-        Span serial = EntryNames.read(fieldsOf(entry)).serial();
+        Span serial = EntryNames.read(fieldsOf(entry), baseMs).serial();
         return UnsafeByteOperations.unsafeWrap(serial.array(), serial.offset(), serial.length());
     }
 

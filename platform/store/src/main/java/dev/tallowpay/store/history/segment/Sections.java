@@ -1,6 +1,5 @@
 package dev.tallowpay.store.history.segment;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.tallowpay.rpc.wire.Span;
@@ -55,7 +54,7 @@ public final class Sections {
         }
     }
 
-    private void beginPart(SlotHistory.Item first, BlockVisitor visitor) {
+    private void beginPart(SlotHistory.Item first, BlockVisitor visitor) throws IOException {
         int role = Parties.roleOf(first.subject());
         Span id = Parties.idOf(first.subject(), role);
         part.head(
@@ -71,12 +70,10 @@ public final class Sections {
     /** Its time is counted from the block's, and a serial that follows from its key is left out. */
     private EntryNames addEntry(Span entry) throws IOException {
         int end = entry.offset() + entry.length();
-        EntryNames names = EntryNames.read(new WireFields(entry.array(), entry.offset(), end));
+        EntryNames names = EntryNames.read(new WireFields(entry.array(), entry.offset(), end), 0);
         WireFields fields = new WireFields(entry.array(), entry.offset(), end);
-        long timeMs = 0;
         int rest = entry.offset();
         while (fields.next() && fields.number <= Entry.TIME_MS_FIELD_NUMBER) {
-            timeMs = fields.number == Entry.TIME_MS_FIELD_NUMBER ? CodedInputStream.decodeZigZag64(fields.varint) : 0;
             rest = fields.until;
         }
         int serialFrom = end;
@@ -87,7 +84,7 @@ public final class Sections {
             serialUntil = serial.offset() + serial.length();
         }
         int kind = names.kind().getNumber();
-        long time = CodedOutputStream.encodeZigZag64(timeMs - baseMs);
+        long time = CodedOutputStream.encodeZigZag64(names.timeMs() - baseMs);
         int length = Buffer.numberBytes(kind) + Buffer.numberBytes(time) + (serialFrom - rest) + (end - serialUntil);
         part.head(OwnerHistory.ENTRIES_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED, length);
         part.number(Entry.KIND_FIELD_NUMBER, kind);

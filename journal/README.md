@@ -25,7 +25,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [An overdraft in place of the line of retries](overdraft-for-booked-retries.md): a retry that holds a slot does not queue.
 - [Tickets under the ceiling](tickets-under-the-ceiling.md): who gives way when more was booked than a silence leaves.
 - [The 38 overload issues](overload-issues.md): what became of each, and the core's size.
-- [A roll call tells a dip from a cut](roll-call.md)
+- [Requests say when they began](dated-requests.md)
+- [A roll call told a dip from a cut](roll-call.md)
 
 ## Overload
 

@@ -84,6 +84,8 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - O11 Goodput is back 0.1 s after a 4 s stall. 32 cores carry 174,000 to 222,000 checkouts a second (earlier 315,000 to 377,000), or 30,000 of one limited product. Earlier, 250 processes carry 80,000 at a p99 under 50 ms. [README], [money]
 - O12 A woken gateway answers each request that has more time left than the pause took, and over 2 s. [api]
 - O13 A busy machine keeps rehearsed standbys for dead nodes. Rehearsals know nothing of the real cluster, and `down` ends them. [standbys]
+- O14 A healthy cluster with room loses no request that is truly dated. A cut of only some dated callers keeps the bound. A false date never affects money. [overload-control]
+- O15 Polls or an import that stop put no ceiling on other flows. [overload-control]
 
 ## HTTP API
 

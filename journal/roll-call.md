@@ -1,5 +1,7 @@
 # A roll call tells a dip from a cut
 
+This was deleted once [requests were dated](dated-requests.md).
+
 ## Problem
 
 A dip by two thirds and a cut of most callers bring the same requests at the same times. Gateways took both for a cut, and [held back the next surge](bugs/dip-starts-ceiling.md). Only the link can tell them apart.

@@ -10,9 +10,11 @@
 
 **Test.** `DoorTest.callersWithoutKeysMayRestForAnyTime` failed for three of its six lengths.
 
-**Still open for over fifty callers with keys.** A door sees no connections, so a cut of 40 s followed by unmarked retries gives it the same calls as a rest followed by a burst. `DoorTest.theEdgeStillRefusesFreshKeysAfterALongRest` is expected to fail.
+**Still open for over fifty callers with keys.** A door sees no connections, so a cut of 40 s followed by unmarked retries gives it the same calls as a rest followed by a burst.
 
 | Option, neither built | Why not |
 |---|---|
 | Let a whole window's calls pass at once, since the last window was empty | It would serve that test's 1,000. But a door cannot know that a burst will end, and would then have to refuse everything for the rest of the window: 10 s at 100 calls a second. |
 | Have the adapters say whether a call came on a connection from before the lull | One surviving connection says nothing of the others, [as at the gateway](dip-starts-ceiling.md). |
+
+**Since then** a rest of over 30 s is the new usual, and [dated calls](../dated-requests.md) may rest for any time. `DoorTest` has both. The rest is a limit of the bound.

@@ -11,4 +11,6 @@
 **Test.** `DipTest.aRestAddsNothingToWhatAnEarlierPauseLeftMissing` failed without it. On real processes, the 2,558 refusals became 148, which the short pause had left out. Another case of `DipTest` shows that a rest does not erase a cut.
 
 **Still open.** The short pause itself is not excused. TCP's keep-alive cannot probe within a second, so under HTTP/1.1 a pause of up to about 1.4 s looks like a cut of that length.
-A surge after it loses up to as many requests as the pause left out. `DipTest.aDipThatEndsBeforeTheAnswersStillHoldsBackASurge` is expected to fail.
+A surge after it loses up to as many requests as the pause left out.
+
+**Since then** [dated requests](../dated-requests.md) lose nothing to such a pause (`DipTest.soItIsAfterAShortPause`). For undated ones it is a limit of the bound.

@@ -57,7 +57,6 @@ public final class GatewayRole implements Role {
                     metrics);
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
-        edge.callRollWith(server::callRoll);
         edge.whenReady(() -> listen(node, settings.address()));
     }
 

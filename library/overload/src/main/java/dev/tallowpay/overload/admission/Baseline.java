@@ -2,7 +2,7 @@ package dev.tallowpay.overload.admission;
 
 import java.util.Arrays;
 
-/** The usual rate of first attempts. It learns from seconds without a silence, and does not rise while many are refused. */
+/** The usual rate of first attempts. It learns from seconds without a silence. While some are refused it rises only to what is served, and while many are, not at all. */
 final class Baseline {
     /** It is the mean of about so many requests, or else of the last few seconds. */
     private static final double REQUESTS = 4_000;
@@ -13,8 +13,10 @@ final class Baseline {
     /** A second that is so many standard deviations off shows that the rate has changed. */
     private static final double CHANGE = 4;
 
-    /** A flash crowd is refused in part, and will not be there to earn the spare for its own retries. */
     static final double TROUBLED_SHARE = 0.02;
+
+    /** A flash crowd that loses more books slots far ahead, and will not be there to earn the spare for them. */
+    private static final double CROWDED_SHARE = 0.1;
 
     private final double[] recent = new double[FEWEST_SECONDS];
     private int next;
@@ -31,6 +33,7 @@ final class Baseline {
     private double previous = Double.NaN;
 
     private boolean previousTroubled;
+    private double previousServed;
 
     double perSecond() {
         return perSecond;
@@ -83,9 +86,16 @@ final class Baseline {
         }
         boolean troubled = refusals > TROUBLED_SHARE * arrivals;
         boolean mayRise = samples == 0 || !(troubled || previousTroubled);
-        if (!spoilt && !Double.isNaN(previous) && (mayRise || (hasChanged() && previous < perSecond))) {
+        double served = (arrivals - refusals) / seconds;
+        boolean sound = !spoilt && !Double.isNaN(previous);
+        if (sound && (mayRise || (hasChanged() && previous < perSecond))) {
             learn(troubled ? 0 : arrivals / seconds);
+        } else if (sound && refusals < CROWDED_SHARE * arrivals && Math.min(previousServed, served) > perSecond) {
+            // What is served in two seconds running earns the spare.
+            previous = Math.min(previousServed, served);
+            learn(served);
         }
+        previousServed = served;
         previous =
                 spoilt ? Double.NaN : Math.max(arrivals / seconds, Math.min(perSecond, (arrivals + repeats) / seconds));
         // Such a second can only be too high or just right, so chance would make the rate creep up.

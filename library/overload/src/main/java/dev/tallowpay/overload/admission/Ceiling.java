@@ -54,7 +54,7 @@ final class Ceiling {
 
     /** What it leaves for retries, for each usual first attempt. */
     double share() {
-        double window = Math.max(SlidingWindow.LEAST_CALLS, marked.baseline() + unmarked.baseline());
+        double window = Math.max(SlidingWindow.LEAST_CALLS, marked.organic() + unmarked.organic());
         return LIMIT * (1 - CHANCE / Math.sqrt(window)) - 1;
     }
 
@@ -100,22 +100,33 @@ final class Ceiling {
     void prove(Population population, boolean goesAtOnce, long now, double earned, double taken) {
         hasToken(now, earned, taken, 0);
         int at = population.index % 2;
-        double usual = datedPart(population) * rateOf(population, earned, taken);
+        // Whatever the ceiling has risen by may be owed to these same requests.
+        double undated = (1 - population.dates.datedShare()) * population.baseline();
+        double usual = partOf(population) * (population.organic() - undated) * (1 + spare(earned, taken));
         double ahead = 1 + Math.max(0, bunch[at] - usual * (now - provenAt[at]) / 1e9);
         bunch[at] = Math.min(ahead, slack(population));
         provenAt[at] = now;
-        double brought = Math.min(1, ahead - bunch[at]) * (1 + Math.max(0, Math.min(earned, share()) - taken));
+        double brought = Math.min(1, ahead - bunch[at]) * (1 + Math.max(0, earned - taken));
         advanced += (goesAtOnce ? 1 : 0) - brought;
         advanced = Math.max(-Fleet.LEAST_MISSING, Math.min(slack(marked) + slack(unmarked), advanced));
     }
 
-    private double datedPart(Population population) {
-        return Math.max(part, population.part()) * population.dates.datedShare();
+    /** What is left for retries, for each first attempt. Calls that are overdue can make it negative. */
+    private double spare(double earned, double taken) {
+        return Math.max(-1, Math.min(earned, share()) - taken);
+    }
+
+    private double partOf(Population population) {
+        return Math.max(part, population.part());
     }
 
     /** How many proven ones may come at once and raise nothing. When a link heals, the last that it held still look fresh. */
     double slack(Population population) {
-        return datedPart(population) * population.baseline() * population.dates.blindSeconds() + Fleet.LEAST_MISSING;
+        return partOf(population)
+                        * population.dates.datedShare()
+                        * population.baseline()
+                        * population.dates.blindSeconds()
+                + Fleet.LEAST_MISSING * Math.sqrt(population.part());
     }
 
     /** This server's tokens a second. */
@@ -136,7 +147,7 @@ final class Ceiling {
     }
 
     private double rateOf(Population population, double earned, double taken) {
-        double fixed = Math.max(0, 1 + Math.min(earned, share()) - taken) * population.baseline();
+        double fixed = (1 + spare(earned, taken)) * population.organic();
         if (population.capped()) {
             return fixed;
         }

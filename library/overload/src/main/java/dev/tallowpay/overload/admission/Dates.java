@@ -105,7 +105,6 @@ final class Dates {
         return run == RUN ? Finding.KEPT_BACK : Finding.NONE;
     }
 
-    /** If it is usual to come from the future, this server's clock is behind. */
     private boolean isFresh(long age) {
         return Math.abs(age - Math.min(0, usualAge)) <= Began.FRESH_NANOS
                 || Math.abs(age - usualAge + Began.FRESH_NANOS / 2) <= Began.FRESH_NANOS;
@@ -120,11 +119,17 @@ final class Dates {
             return;
         }
         Arrays.sort(ages, 0, sampled);
-        long young = ages[sampled / PARTS];
+        long old = ages[sampled - sampled / PARTS];
+        // Only if most requests come from the future is it this server's clock that is wrong.
+        int ahead = 0;
+        while (old >= 0 && ages[ahead] < -Began.FRESH_NANOS) {
+            ahead++;
+        }
+        long young = ages[ahead + (sampled - ahead) / PARTS];
+        long found = Math.max(young, Math.min(0, old));
         // Late copies are of many ages. A clock that has stepped makes most requests older by the same.
-        boolean stepped = Math.abs(young - usualAge) > Fleet.ALIVE_NANOS
-                && ages[sampled - sampled / PARTS] - young < Began.FRESH_NANOS;
-        usualAge = !spoilt || stepped ? young : usualAge;
+        boolean stepped = Math.abs(found - usualAge) > Fleet.ALIVE_NANOS && old - young < Began.FRESH_NANOS;
+        usualAge = !spoilt || stepped ? found : usualAge;
         if (!spoilt) {
             long fresh = Arrays.stream(ages, 0, sampled).filter(this::isFresh).count();
             reviewed = Math.min(2 * SAMPLE, reviewed + sampled);

@@ -2,7 +2,7 @@ package dev.tallowpay.overload.admission;
 
 import java.time.Duration;
 
-/** Whether a server's callers are of a kind that pauses by choice: they are few, or they send in batches. */
+/** Whether some callers are of a kind that pauses by choice: they are few, or they send in batches. */
 final class Habits {
     /** Callers are counted over one or two times so many requests. */
     private static final int SAMPLE = 128;
@@ -34,12 +34,7 @@ final class Habits {
      * @param usual whether this server has a usual rate
      */
     void arrived(long caller, long gapNanos, boolean usual, long now) {
-        if (++sampled == SAMPLE) {
-            earlierCallers = callers;
-            callers = 0;
-            sampled = 0;
-        }
-        callers |= caller == 0 ? -1 : 1L << caller;
+        calledBy(caller);
         if (gapNanos > Fleet.LEAST_GAP_NANOS
                 && run * Math.min(1, gapNanos / Math.max(1.0, (double) (now - gapNanos - runFrom)))
                         >= Fleet.LEAST_MISSING) {
@@ -51,6 +46,15 @@ final class Habits {
             steadyAt = now;
         }
         run++;
+    }
+
+    void calledBy(long caller) {
+        if (++sampled == SAMPLE) {
+            earlierCallers = callers;
+            callers = 0;
+            sampled = 0;
+        }
+        callers |= caller == 0 ? -1 : 1L << caller;
     }
 
     /** Whether they are under some fifty. */

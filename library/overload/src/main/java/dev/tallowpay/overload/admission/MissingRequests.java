@@ -17,6 +17,9 @@ final class MissingRequests {
     /** In standard deviations: a smaller shortfall is chance. */
     static final double CHANCE = 3;
 
+    /** Once a request has been refused its copies are known, so on average no more than this look new. */
+    private static final double MEAN_COPIES = 2;
+
     /** A silence is noticed late, so the shortfall of the ticks before it counts too, fading by this much with each. */
     private static final double FADING = 0.85;
 
@@ -30,6 +33,7 @@ final class MissingRequests {
     /** The same, if what came on top of the usual was only growth. */
     private double unseen;
 
+    private double sinceSilence;
     private double toCome;
     private boolean partOfMany;
     private boolean excused;
@@ -62,6 +66,16 @@ final class MissingRequests {
         return now - expectedUntil < 0;
     }
 
+    /**
+     * A rate of organic requests that the arrivals since the silence prove, provided that it has not fallen in that time. Of all
+     * those, only the missing ones can have been copies. It is 0 while TCP may still bring them in bunches.
+     */
+    double leastOrganic(long now) {
+        double beyond = sinceSilence - MEAN_COPIES * Math.max(missing, unseen);
+        long bunchesNanos = Math.min(Population.COPIES_NANOS, silentNanos + HICCUP_NANOS);
+        return expected(now) && now - silentAt > bunchesNanos ? beyond * 1e9 / (now - silentAt) : 0;
+    }
+
     /** When their time is over, unless there is another silence. */
     long expiresAt() {
         return silentAt
@@ -82,6 +96,7 @@ final class MissingRequests {
         unseen = Math.max(unseen, requests);
         variance = 0;
         surplus = 0;
+        sinceSilence = 0;
         silentAt = now;
         expectedUntil = now + 1;
     }
@@ -130,6 +145,7 @@ final class MissingRequests {
             recentMissing += (usual - first - late) * Fleet.ALIVE_NANOS / Fleet.TICK_NANOS;
         }
         excused = false;
+        sinceSilence = silent ? 0 : sinceSilence + first;
         boolean slowed = recentMissing > 2 * usual + CHANCE * Math.sqrt(recentVariance);
         if (silent) {
             unseen += recentMissing;

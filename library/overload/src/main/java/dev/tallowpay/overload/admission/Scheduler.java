@@ -42,6 +42,7 @@ final class Scheduler {
         } else if (!job.canWait()) {
             sendOrRefuse(attempt, now);
         } else if (backlog.takes(attempt, now)) {
+            contend(attempt.arrival, now);
             if (kind == AttemptKind.FIRST) {
                 backlog.payForOldest(backlog.aheadOf(attempt), attempt.needsToken(), lines.heldRoom(), now);
             }
@@ -67,9 +68,8 @@ final class Scheduler {
 
     private Dates.Finding count(Arrival arrival, AttemptKind kind, long now) {
         Population population = traffic.populationOf(arrival);
-        if (kind != AttemptKind.FIRST || hasWaiting()) {
-            traffic.marked().dates.contend(now);
-            traffic.unmarked().dates.contend(now);
+        if (kind != AttemptKind.FIRST) {
+            contend(arrival, now);
         }
         if (kind == AttemptKind.FIRST) {
             Dates.Finding date = population.countFirst(arrival, now);
@@ -85,6 +85,14 @@ final class Scheduler {
             population.count(Stat.BOOKED, 1);
         }
         return Dates.Finding.NONE;
+    }
+
+    /** Undated callers come again or wait under any ceiling, but dated ones only if something has gone wrong. */
+    private void contend(Arrival arrival, long now) {
+        if (arrival.ageNanos() != Arrival.UNDATED) {
+            traffic.marked().dates.contend(now);
+            traffic.unmarked().dates.contend(now);
+        }
     }
 
     private void sendOrRefuse(Attempt attempt, long now) {
@@ -106,7 +114,10 @@ final class Scheduler {
         if (payment != Payment.NONE) {
             lines.tookIn(attempt);
             attempt.send(Origin.ARRIVAL, payment, now);
-        } else if (attempt.path.closed(now) || isRefusedNowOrLate(attempt, now)) {
+            return;
+        }
+        contend(attempt.arrival, now);
+        if (attempt.path.closed(now) || isRefusedNowOrLate(attempt, now)) {
             backlog.queueOrRefuse(attempt, Reason.STALLED, now);
         } else if (!lines.holds(attempt, now)) {
             backlog.queueOrRefuse(attempt, Reason.RETRY_BUDGET, now);

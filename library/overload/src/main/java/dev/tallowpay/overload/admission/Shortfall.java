@@ -23,7 +23,7 @@ final class Shortfall {
 
     void tick(long now, double seconds, double baseline, double arrived, boolean silent) {
         // The usual rate follows a partial cut down within seconds, so it is kept as it was.
-        if (lacking == 0 || now - enoughAt > Population.PATIENCE_NANOS) {
+        if (lacking == 0 || now - enoughAt > Fleet.LONGEST_SILENCE_NANOS) {
             usual = baseline;
             lacking = 0;
             enoughAt = now;
@@ -35,6 +35,11 @@ final class Shortfall {
             beganAt = enoughAt;
             endedAt = now;
         }
+    }
+
+    /** The rate before it. */
+    double usual() {
+        return usual;
     }
 
     /** A silence has ended between two ticks. */
@@ -49,6 +54,11 @@ final class Shortfall {
     /** Whether a request that was due then may be one of those that it lacked. */
     boolean mayHaveKept(long dueAt) {
         return unaccounted > 0 && dueAt - beganAt > -Fleet.ALIVE_NANOS;
+    }
+
+    /** Whether a request that is so late was kept back through most of it. */
+    boolean spannedBy(long lateNanos) {
+        return 2 * lateNanos > endedAt - beganAt;
     }
 
     /** Accounts for one that has come so late, and expects the others. */

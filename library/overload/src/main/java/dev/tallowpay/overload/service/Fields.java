@@ -12,6 +12,7 @@ public final class Fields {
 
     public static final String DEADLINE_MS = "Deadline-Ms";
     public static final String PATIENCE_MS = "Patience-Ms";
+    public static final String BEGAN_MS = "Began-Ms";
     public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
     public static final String AUTHORIZATION = "Authorization";
     public static final String RETRY_TICKET = "Retry-Ticket";
@@ -29,8 +30,12 @@ public final class Fields {
 
     /** A whole number, or -1 if the value is absent or is none. */
     static long number(@Nullable String value) {
+        return number(value, LARGEST);
+    }
+
+    static long number(@Nullable String value, long largest) {
         try {
-            return value == null ? -1 : Math.max(-1, Math.min(LARGEST, Long.parseLong(value)));
+            return value == null ? -1 : Math.max(-1, Math.min(largest, Long.parseLong(value)));
         } catch (NumberFormatException notANumber) {
             return -1;
         }

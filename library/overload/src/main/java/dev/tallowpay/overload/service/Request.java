@@ -1,11 +1,13 @@
 package dev.tallowpay.overload.service;
 
 import dev.tallowpay.overload.Arrival;
+import dev.tallowpay.overload.Began;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,8 @@ public record Request(
         long patienceNanos,
         @Nullable String ticket,
         long arrivedAt,
-        long budgetNanos)
+        long budgetNanos,
+        long ageNanos)
         implements Arrival {
     public static final long UNBOUNDED = Long.MAX_VALUE / 2;
 
@@ -40,6 +43,8 @@ public record Request(
         String key = fields.apply(Fields.IDEMPOTENCY_KEY);
         long caller = credentials == null ? 0 : hash(SEED, credentials);
         long budgetMillis = number(fields, Fields.DEADLINE_MS);
+        long began = checked(fields, Fields.BEGAN_MS, value -> Fields.number(value, Long.MAX_VALUE));
+        began = began >= 0 || key == null ? began : Began.inKey(key.replace("\"", ""));
         return new Request(
                 key == null ? 0 : hash(SEED + caller, key),
                 caller,
@@ -48,7 +53,8 @@ public record Request(
                 TimeUnit.MILLISECONDS.toNanos(Math.max(0, number(fields, Fields.PATIENCE_MS))),
                 fields.apply(Fields.RETRY_TICKET),
                 arrivedAt,
-                budgetMillis < 0 ? UNBOUNDED : TimeUnit.MILLISECONDS.toNanos(budgetMillis));
+                budgetMillis < 0 ? UNBOUNDED : TimeUnit.MILLISECONDS.toNanos(budgetMillis),
+                Began.ageNanos(began, 0));
     }
 
     /** For a protocol that counts attempts itself, and has one deadline for all of them. */
@@ -56,7 +62,15 @@ public record Request(
         long budget = Math.min(budgetNanos, nativeBudgetNanos);
         long patience = patienceNanos == 0 && budget < UNBOUNDED ? Math.max(1, budget) : patienceNanos;
         return new Request(
-                intention, caller, Math.max(number, nativeNumber), probe, patience, ticket, arrivedAt, budget);
+                intention,
+                caller,
+                Math.max(number, nativeNumber),
+                probe,
+                patience,
+                ticket,
+                arrivedAt,
+                budget,
+                ageNanos);
     }
 
     @Override
@@ -74,8 +88,13 @@ public record Request(
     }
 
     private static long number(Function<String, @Nullable String> fields, String name) {
+        return checked(fields, name, Fields::number);
+    }
+
+    private static long checked(
+            Function<String, @Nullable String> fields, String name, ToLongFunction<@Nullable String> reader) {
         String value = fields.apply(name);
-        long number = Fields.number(value);
+        long number = reader.applyAsLong(value);
         if (value != null && number < 0) {
             throw new IllegalArgumentException(name + " must be a whole number, 0 or more");
         }

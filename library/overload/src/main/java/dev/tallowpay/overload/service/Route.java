@@ -85,6 +85,17 @@ public final class Route {
         }
 
         /**
+         * Dates the request, unless the application has. One with a key is left alone outside an errand, since the application may
+         * be retrying it.
+         */
+        public void date(Function<String, @Nullable String> given, BiConsumer<String, String> fields) {
+            boolean mayRepeat = errand == null && given.apply(Fields.IDEMPOTENCY_KEY) != null;
+            if (!mayRepeat && given.apply(Fields.BEGAN_MS) == null) {
+                fields.accept(Fields.BEGAN_MS, Long.toString(System.currentTimeMillis()));
+            }
+        }
+
+        /**
          * The peer replied.
          *
          * @param trouble null if the reply is an answer

@@ -45,8 +45,7 @@ class DeferralTest {
     }
 
     @Test
-    void theirAbsenceIsNoDipThoughAllAnswerTheRollCall() {
-        server.controller.callRollWith((fellAt, allAnswered) -> allAnswered.accept(true));
+    void theirAbsenceIsASilence() {
         server.traffic(2000, 0, 10_000, caller -> caller.marked = false);
         server.traffic(2000, 10_000, 18_000, caller -> {
             caller.marked = false;

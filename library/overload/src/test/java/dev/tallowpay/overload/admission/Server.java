@@ -154,6 +154,11 @@ final class Server {
         boolean close;
         boolean canWait = true;
         boolean hungUp;
+        boolean dated;
+
+        /** How much earlier than it began it is dated. */
+        int backdatedMillis;
+
         long owner;
         int kind;
         int shard;
@@ -212,11 +217,11 @@ final class Server {
                     marked && hint != null ? hint.ticket() : null,
                     arrivedAt,
                     new Deadline(arrivedAt + deadlineMillis * MILLI),
+                    dated ? arrivedAt - (beganAt - backdatedMillis) * MILLI : Arrival.UNDATED,
                     () -> looks++,
                     () -> shard);
             if (now < knownFromMillis) {
                 long wait = (knownFromMillis - now) * MILLI;
-                controller.missed();
                 hint = controller
                         .defer(head, wait)
                         .orElseGet(() -> new Hint(wait + random.nextInt(1000, 2000) * MILLI, null));
@@ -239,6 +244,7 @@ final class Server {
             @Nullable String ticket,
             long arrivedAt,
             Deadline deadline,
+            long ageNanos,
             Runnable looked,
             IntSupplier holder)
             implements Arrival {

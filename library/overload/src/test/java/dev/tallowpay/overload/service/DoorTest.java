@@ -3,6 +3,8 @@ package dev.tallowpay.overload.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.overload.Arrival;
+import dev.tallowpay.overload.CallDates;
 import dev.tallowpay.overload.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DoorTest {
     private static final long MILLI = 1_000_000;
 
+    private boolean dated;
     private long now = 1;
     private final Clock clock = () -> now;
 
@@ -40,13 +42,41 @@ class DoorTest {
         assertThat(admitted(door, Map.of()).errand().timeLeft()).isEmpty();
     }
 
-    /** Expected to fail: see journal/bugs/library-edge-refuses-after-rest.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
     @Test
-    void theEdgeStillRefusesFreshKeysAfterALongRest() {
-        assertThat(refusedOfABurstAfter(40, true, true))
-                .as("this known issue seems cured: expect 0")
-                .isBetween(500, 1_000);
+    void theEdgeRefusesNoFreshKeyAfterALongRest() {
+        assertThat(refusedOfABurstAfter(40, true, true)).isZero();
+    }
+
+    /** Undated, the same calls could be the retries of a cut. */
+    @Test
+    void norAfterAShortOneIfTheCallsAreDated() {
+        assertThat(refusedOfABurstAfter(15, true, true)).isGreaterThan(500);
+        dated = true;
+        assertThat(refusedOfABurstAfter(15, true, true)).isZero();
+    }
+
+    @Test
+    void readsTheDateFromItsFieldOrElseFromTheKey() {
+        long hourAgo = System.currentTimeMillis() - 3_600_000;
+        String key = "\"" + CallDates.key(hourAgo) + "\"";
+        var stated = Map.of("Idempotency-Key", key, "Began-Ms", Long.toString(hourAgo + 7_200_000));
+
+        assertThat(request(Map.of("Idempotency-Key", key)).ageNanos() / 1e9).isBetween(3_500.0, 3_700.0);
+        assertThat(request(stated).ageNanos() / 1e9).isBetween(-3_700.0, -3_500.0);
+        assertThat(request(Map.of()).ageNanos()).isEqualTo(Arrival.UNDATED);
+        assertThatThrownBy(() -> request(Map.of("Began-Ms", "now"))).hasMessageStartingWith("Began-Ms must be");
+    }
+
+    @Test
+    void aRouteDatesNoCallThatTheApplicationHasDatedOrMayBeRetrying() throws UnansweredException {
+        var route = new Route("ledger", clock);
+        var marks = new HashMap<String, String>();
+        route.leave(null).date(Map.of("Began-Ms", "5")::get, marks::put);
+        route.leave(null).date(Map.of("Idempotency-Key", "k")::get, marks::put);
+        assertThat(marks).isEmpty();
+
+        route.leave(null).date(name -> null, marks::put);
+        assertThat(marks).containsOnlyKeys("Began-Ms");
     }
 
     @ParameterizedTest
@@ -74,8 +104,11 @@ class DoorTest {
                 Optional.ofNullable(beats.poll()).ifPresent(Runnable::run);
             }
             now = next;
-            if (door.enter(request(keyed ? Map.of("Idempotency-Key", "k" + i) : Map.of()), 0)
-                    instanceof Stay.Admitted admitted) {
+            Request call = request(keyed ? Map.of("Idempotency-Key", "k" + i) : Map.of());
+            if (dated) {
+                call = new Request(call.intention(), 0, 0, false, 0, null, now, Request.UNBOUNDED, MILLI);
+            }
+            if (door.enter(call, 0) instanceof Stay.Admitted admitted) {
                 admitted.answered();
             } else {
                 refused++;

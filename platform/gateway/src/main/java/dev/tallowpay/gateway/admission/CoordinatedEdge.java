@@ -10,7 +10,6 @@ import dev.tallowpay.overload.TicketOffice;
 import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.overload.admission.AdmissionController;
 import dev.tallowpay.overload.admission.AdmissionSettings;
-import dev.tallowpay.overload.admission.RollCall;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -203,7 +202,6 @@ public final class CoordinatedEdge implements Edge {
 
     @Override
     public Optional<Hint> unchecked(@Nullable Head claimed, long waitNanos) {
-        controller.missed();
         return claimed == null ? Optional.empty() : controller.defer(claimed, waitNanos);
     }
 
@@ -229,10 +227,5 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void linkAlive(long at) {
         controller.linkAlive(at);
-    }
-
-    @Override
-    public void callRollWith(RollCall roll) {
-        controller.callRollWith(roll);
     }
 }

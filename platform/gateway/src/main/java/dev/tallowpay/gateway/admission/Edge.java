@@ -1,7 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Hint;
-import dev.tallowpay.overload.admission.RollCall;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -25,9 +24,6 @@ public interface Edge {
 
     /** Hears that a caller who has fallen quiet can still be reached. */
     default void linkAlive(long at) {}
-
-    /** Is given the way to ask whether the callers can still be reached. */
-    default void callRollWith(RollCall roll) {}
 
     /** Whether a device that met silence may come back now. It asks below HTTP, and sends nothing if not. */
     default boolean promiseRoom(long source) {

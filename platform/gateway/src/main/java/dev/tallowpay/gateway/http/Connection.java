@@ -209,7 +209,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         tokenHash = token == null ? earlier : token.hashCode();
         // A proxy that does not say so still shows by mixing its callers.
         shared = proxied || (earlier != 0 && earlier != tokenHash);
-        all.roll().onRequest(this, request, shared, intake.readAt());
     }
 
     /** Whether its latest request looked like a proxy's or a server's. A device's token changes too, but seldom. */

@@ -54,7 +54,6 @@ final class Connections {
     private final RequestHandler handler;
     private final Horizon horizon;
     private final KeepAliveWatch keepAlive;
-    private final Roll roll = new Roll();
     private final Rationed backlogs;
     private final HeaderEncoder headerEncoder = new HeaderEncoder();
     private final long sweepsPerIdleLimit;
@@ -316,10 +315,6 @@ final class Connections {
 
     KeepAliveWatch keepAlive() {
         return keepAlive;
-    }
-
-    Roll roll() {
-        return roll;
     }
 
     Horizon horizon() {

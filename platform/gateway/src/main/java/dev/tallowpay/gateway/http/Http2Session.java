@@ -32,7 +32,6 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private static final long CLOSE_PING = 0;
     static final long WATCH_PING = -1;
     private static final long WINDOW_PING = -2;
-    private static final long PROBE_PING = -3;
     private static final long KNOCK_PING = -4;
 
     private final Connection connection;
@@ -55,7 +54,6 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private long backlogPing;
     private long backlogPingAt;
-    private int probesOut;
 
     Http2Session(Connection connection) {
         this.connection = connection;
@@ -288,24 +286,11 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             Frames.ping(output().frames(), true, data);
         } else if (data == CLOSE_PING && closeAnnounced) {
             closeWhenAnswered();
-        } else if (data == PROBE_PING) {
-            probesOut--;
         } else if (data == WINDOW_PING) {
             heldBack.replied(connection.now());
         } else if (data == backlogPing && connection.intake().age().pinned()) {
             connection.intake().age().unpin(backlogPingAt);
         }
-    }
-
-    void probe() {
-        probesOut++;
-        ping(PROBE_PING);
-        connection.flush();
-    }
-
-    /** The reply queues behind the caller's requests, so it also shows that none is stuck. */
-    boolean answeredProbe() {
-        return probesOut <= 0;
     }
 
     /** It speaks of the streams that we opened, and we open none. */

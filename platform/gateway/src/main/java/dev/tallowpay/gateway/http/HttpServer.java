@@ -15,9 +15,6 @@ import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -103,16 +100,6 @@ public final class HttpServer {
         } else {
             loops.entrance().run(chosen -> chosen.entrance().admit(channel, connectedAfter));
         }
-    }
-
-    /** See {@link dev.tallowpay.overload.admission.RollCall}. */
-    public void callRoll(long fellAt, Consumer<Boolean> allAnswered) {
-        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-        for (IoLoop each : loops.all()) {
-            Connections its = each.connections();
-            answers.add(CompletableFuture.completedFuture(fellAt).thenComposeAsync(its.roll()::call, its.loop()));
-        }
-        var _ = Roll.all(answers).thenAcceptAsync(allAnswered, loop);
     }
 
     public int connections() {

@@ -8,6 +8,7 @@ import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.gateway.admission.Mishap.Kind;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Trickle;
 import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
@@ -76,6 +77,7 @@ final class SimulatedDrill {
     private final Backend backend;
     private final Scorecard score;
     private Dating dating = Dating.NOBODY;
+    private @Nullable Trickle slowShard;
     private double linkShare = 1;
     private DoubleUnaryOperator shape = _ -> 1;
 
@@ -110,6 +112,12 @@ final class SimulatedDrill {
         return this;
     }
 
+    /** The first shard takes only so many calls a second, and refuses the others. */
+    SimulatedDrill withSlowShard(double perSecond) {
+        slowShard = new Trickle(perSecond, perSecond / 20, 0);
+        return this;
+    }
+
     /** Multiplies the rate, by the second. */
     SimulatedDrill shaped(DoubleUnaryOperator factor) {
         shape = factor;
@@ -128,7 +136,8 @@ final class SimulatedDrill {
     /** A tier refuses early or not at all. */
     private void serve(Call call, Consumer<Reply> done) {
         boolean early = !call.context().refuseBy().expiredAt(bench.nanos());
-        if (early && active(Kind.BROWNOUT, 0, bench.nanos()) != null && random.nextBoolean()) {
+        boolean full = call.shard() == 0 && slowShard != null && !slowShard.tryTake(bench.nanos());
+        if (early && (full || (active(Kind.BROWNOUT, 0, bench.nanos()) != null && random.nextBoolean()))) {
             call.context().feedback().sentOn();
             backend.sent.count(bench.nanos());
             bench.at(bench.nanos() + 2 * MILLI, () -> done.accept(new Reply.Refused(Cause.OVERLOADED)));

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +87,28 @@ class SimulatedDrillTest {
     private static String brokenIn(long storm) {
         var drill = new SimulatedDrill(DesignComparison.storm(storm), CatchUp.PACED, storm);
         return drill.run().broken();
+    }
+
+    @Test
+    void aSlowShardDoesNotKeepTheUsualRateFromFollowingASale() {
+        var plan = new Plan(2, 3000, List.of(Manner.BRIEF), List.of(new Mishap(Kind.STALL, 2, 40, 44)));
+        var result = new SimulatedDrill(plan, CatchUp.PACED, 1, 6000)
+                .shaped(second -> Math.clamp(0.1 + 0.9 * (second - 5) / 26, 0.1, 1))
+                .withSlowShard(200)
+                .run();
+
+        assertThat(result.finished()).as("%s", result).isGreaterThan(0.85);
+    }
+
+    /** The load triples for so long, at a backend that can take so many times the usual. */
+    @ParameterizedTest
+    @CsvSource({"10,2", "30,2.5", "30,2.7"})
+    void aCrowdThatLeavesTakesItsSlotsWithIt(int seconds, double capacity) {
+        var crowd = new Mishap(Kind.OVERLOAD, 2, CALM_S, CALM_S + seconds);
+        var plan = new Plan(2, 1500, List.of(Manner.BRIEF), List.of(crowd));
+        var result = new SimulatedDrill(plan, CatchUp.PACED, 1, 1500 * capacity).run();
+
+        assertThat(result.broken()).as("%s", result).isEmpty();
     }
 
     @Test

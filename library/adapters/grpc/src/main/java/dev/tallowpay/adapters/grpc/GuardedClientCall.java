@@ -67,6 +67,7 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
         }
         tracer.follow(trip);
         trip.mark((name, value) -> Wire.set(headers, name, value));
+        trip.date(name -> Wire.get(headers, name), (name, value) -> Wire.set(headers, name, value));
         try {
             call.start(new Watcher(listener), headers);
         } catch (RuntimeException | Error neverStarted) {

@@ -58,6 +58,7 @@ final class Exchange implements AutoCloseable {
                 .ifPresent(
                         upload -> marked.method(original.method(), new WatchedUpload(upload, this::onCallersFailure)));
         trip.mark(marked::setHeader);
+        trip.date(name -> original.headers().firstValue(name).orElse(null), marked::setHeader);
         Optional.ofNullable(timeLeft())
                 .map(timeout -> timeout.compareTo(SHORTEST_TIMEOUT) < 0 ? SHORTEST_TIMEOUT : timeout)
                 .ifPresent(timeout ->

@@ -87,6 +87,7 @@ class GuardedHttpClientTest {
 
         assertThat(seen).hasSize(2).allSatisfy(headers -> {
             assertThat(headers.getFirst("Attempt")).isEqualTo("2");
+            assertThat(headers.getFirst("Began-Ms")).containsOnlyDigits();
             assertThat(Long.parseLong(headers.getFirst("Deadline-Ms"))).isBetween(1L, 29_999L);
         });
     }

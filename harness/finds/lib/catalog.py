@@ -7,6 +7,7 @@ from pathlib import Path
 
 FINDS = Path(__file__).resolve().parent.parent
 KNOWN_ISSUES = FINDS.parent.parent / "docs" / "known-issues.md"
+LIMITS = KNOWN_ISSUES.with_name("promises.md")
 MARKS = ("always", "sometimes", "alone")
 JAVA_MARK = '@Tag("known-issue")'
 
@@ -21,8 +22,9 @@ def open_bugs():
 
 
 def disagreements(marks, every):
-    """Each open bug has a script and is named among the known issues, which name no other."""
-    listed = set(re.findall(r"\(\.\./harness/finds/([^/)]+)/run\)", KNOWN_ISSUES.read_text()))
+    """Each open bug has a script and is named among the known issues or limits, which name no other."""
+    pages = KNOWN_ISSUES.read_text() + LIMITS.read_text()
+    listed = set(re.findall(r"\(\.\./harness/finds/([^/)]+)/run\)", pages))
     return [
         *(f"open.txt: {name} has no script" for name in marks if name not in every),
         *(

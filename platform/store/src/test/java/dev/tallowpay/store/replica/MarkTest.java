@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -143,15 +142,13 @@ class MarkTest {
     }
 
     /** A known issue: see journal/bugs/store-cold-start-needs-the-archive.md. */
-    @Tag("known-issue")
+    /** A limit: see docs/promises.md. */
     @Test
-    void expectedToFailAColdStartOnTheNewestDisksNeedsNoArchive() throws IOException {
+    void aColdStartNeedsTheArchiveEvenOnTheNewestDisks() throws IOException {
         try (TestShard shard = new TestShard(folder)) {
             awaitAMissingArchive(shard);
 
-            assertThat(shard.leader().call(increment("next"), AMPLE).join())
-                    .as("this known issue seems cured: expect the write to be applied")
-                    .isInstanceOf(Reply.Refused.class);
+            assertThat(shard.leader().call(increment("next"), AMPLE).join()).isInstanceOf(Reply.Refused.class);
         }
     }
 

@@ -141,6 +141,7 @@ class OverHttp2Test {
             payment.cancel(true);
 
             assertThat(cancelled.await(20, TimeUnit.SECONDS)).isTrue();
+            assertThat(gateway.onLoop(attempt.cancellation()::cancelled)).isTrue();
         }
     }
 

@@ -23,6 +23,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -135,9 +136,19 @@ class ProtocolTest {
     private CompletableFuture<Void> cancellationOf(HeldEdge.Held held) {
         return gateway.onLoop(() -> {
             CompletableFuture<Void> cancelled = new CompletableFuture<>();
-            held.attempt().cancellation().onInputEnd(() -> cancelled.complete(null));
+            Cancellation cancellation = held.attempt().cancellation();
+            cancellation.onInputEnd(() -> completeOnceCancelled(cancellation, cancelled));
             return cancelled;
         });
+    }
+
+    /** The end of its input does not yet say that a caller has gone. */
+    private void completeOnceCancelled(Cancellation cancellation, CompletableFuture<Void> cancelled) {
+        if (cancellation.cancelled()) {
+            cancelled.complete(null);
+        } else {
+            gateway.loop().after(Duration.ofMillis(5), () -> completeOnceCancelled(cancellation, cancelled));
+        }
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Units;
 import dev.tallowpay.store.api.v4.Whereabouts;
+import dev.tallowpay.store.format.KnownCommands;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class ModelGroup {
     private final Stock stock = new Stock(this);
     private final Holds holds = new Holds(this);
     private final Writes writes = new Writes(this, stock, holds);
+    private int format = KnownCommands.NEWEST_FORMAT;
     private long timeMs;
 
     /** The placement says where this group believes an owner to be. It must be right about the group's own. */
@@ -46,6 +48,15 @@ public final class ModelGroup {
         this.openingCredit = openingCredit;
         this.placement = placement;
         streams = new Streams(number);
+    }
+
+    /** Leaves out what later formats add to answers. */
+    public void stayIn(int earlierFormat) {
+        format = earlierFormat;
+    }
+
+    int format() {
+        return format;
     }
 
     /**
@@ -141,8 +152,8 @@ public final class ModelGroup {
             stock.release(owner, notice.getRelease());
         } else if (notice.hasEntry()) {
             Entry entry = notice.getEntry();
-            owner.post(
-                    entry.toBuilder().setTransitMs(timeMs - entry.getTimeMs()).build());
+            long transitMs = format >= KnownCommands.TRANSIT_FORMAT ? timeMs - entry.getTimeMs() : 0;
+            owner.post(entry.toBuilder().setTransitMs(transitMs).build());
             if (entry.getKind() == Entry.Kind.ORDER) {
                 List<Units> sold = stock.sell(owner, entry.getReservation());
                 if (entry.getHoldS() > 0) {

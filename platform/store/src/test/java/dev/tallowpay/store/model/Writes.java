@@ -21,6 +21,7 @@ import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -36,6 +37,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         Answer answer = replay(write).orElseGet(() -> settle(owner, write, firstTime(owner, write), logTimeMs));
         ProductRecord after = owner.products.get(sku);
         if (before != null
+                && group.format() >= KnownCommands.BARS_FORMAT
                 && (after == null
                         || after.getProduct().getHoldS() != before.getProduct().getHoldS()
                         || (after.getProduct().hasStock()

@@ -60,7 +60,8 @@ final class MoveCallers {
     private final List<Request> reserved = new ArrayList<>();
     private int keys;
 
-    MoveCallers(Random random) {
+    MoveCallers(Random random, int format) {
+        model.stayIn(format);
         this.random = random;
         requests = new RandomRequests(random);
     }

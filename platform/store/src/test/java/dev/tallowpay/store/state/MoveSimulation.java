@@ -19,6 +19,7 @@ import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.api.v4.ShipmentReceipt;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -69,12 +70,16 @@ final class MoveSimulation implements AutoCloseable {
 
     /** @param relays what they do to each command; anything but the identity plants a bug */
     MoveSimulation(long seed, UnaryOperator<Request> relays) throws IOException {
+        this(seed, relays, KnownCommands.NEWEST_FORMAT);
+    }
+
+    MoveSimulation(long seed, UnaryOperator<Request> relays, int format) throws IOException {
         this.relays = relays;
         random = new Random(new SplittableRandom(seed).nextLong());
-        callers = new MoveCallers(random);
+        callers = new MoveCallers(random, format);
         int founders = random.nextInt(1, 3);
         for (int shard = 0; shard < SHARDS; shard++) {
-            groups.add(new SimulatedGroup(scratch, random, shard, founders));
+            groups.add(new SimulatedGroup(scratch, random, shard, founders, format));
         }
         for (Request write : MoveCallers.stocking()) {
             groups.forEach(group -> callers.check(write, group.ask(write)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.tallowpay.raft.sim.Mutant;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.ShipmentReceipt;
+import dev.tallowpay.store.format.KnownCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,10 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** More seeds: {@code -Dmoves.seeds=500}. One again: {@code -Dmoves.seeds=1 -Dmoves.first=4711}. */
@@ -26,18 +30,25 @@ class MoveSimulationTest {
         return LongStream.range(first, first + Long.getLong("moves.seeds", 6));
     }
 
-    @ParameterizedTest(name = "seed {0}")
-    @MethodSource("seeds")
-    void callersCannotTellThatSlotsMove(long seed) throws IOException {
-        try (MoveSimulation simulation = new MoveSimulation(seed, UnaryOperator.identity())) {
+    /** A cluster stays in an earlier format until its rolling upgrade has ended. */
+    static Stream<Arguments> seedsInEachFormat() {
+        return IntStream.rangeClosed(KnownCommands.BASE_FORMAT, KnownCommands.NEWEST_FORMAT)
+                .boxed()
+                .flatMap(format -> seeds().mapToObj(seed -> Arguments.of(seed, format)));
+    }
+
+    @ParameterizedTest(name = "seed {0}, format {1}")
+    @MethodSource("seedsInEachFormat")
+    void callersCannotTellThatSlotsMove(long seed, int format) throws IOException {
+        try (MoveSimulation simulation = new MoveSimulation(seed, UnaryOperator.identity(), format)) {
             assertThat(simulation.run()).as("grants").isPositive();
         }
     }
 
-    @ParameterizedTest(name = "seed {0}")
-    @MethodSource("seeds")
-    void norThatCopiesBreakAsTheyAreGranted(long seed) throws IOException {
-        assertThat(failureOf(seed)).isEmpty();
+    @ParameterizedTest(name = "seed {0}, format {1}")
+    @MethodSource("seedsInEachFormat")
+    void norThatCopiesBreakAsTheyAreGranted(long seed, int format) throws IOException {
+        assertThat(failureOf(seed, format)).isEmpty();
     }
 
     @ParameterizedTest
@@ -66,7 +77,11 @@ class MoveSimulationTest {
 
     /** Also for {@link Mutant}, which calls it in another class loader. */
     static String failureOf(long seed) throws IOException {
-        try (MoveSimulation simulation = new MoveSimulation(seed, UnaryOperator.identity())) {
+        return failureOf(seed, KnownCommands.NEWEST_FORMAT);
+    }
+
+    private static String failureOf(long seed, int format) throws IOException {
+        try (MoveSimulation simulation = new MoveSimulation(seed, UnaryOperator.identity(), format)) {
             simulation.runBreakingCopies(4);
             return "";
         } catch (AssertionError | UncheckedIOException e) {

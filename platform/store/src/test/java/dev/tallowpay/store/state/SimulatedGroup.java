@@ -24,6 +24,7 @@ final class SimulatedGroup implements AutoCloseable {
     private final Random random;
     private final int shard;
     private final int founders;
+    private final int format;
 
     private final List<Entry> log = new ArrayList<>();
     private final Replica[] replicas = new Replica[2];
@@ -32,11 +33,12 @@ final class SimulatedGroup implements AutoCloseable {
     private long term;
     private int folders;
 
-    SimulatedGroup(Scratch scratch, Random random, int shard, int founders) throws IOException {
+    SimulatedGroup(Scratch scratch, Random random, int shard, int founders, int format) throws IOException {
         this.scratch = scratch;
         this.random = random;
         this.shard = shard;
         this.founders = founders;
+        this.format = format;
 
         replicas[0] = onAnEmptyDisk();
         replicas[1] = onAnEmptyDisk();
@@ -121,7 +123,9 @@ final class SimulatedGroup implements AutoCloseable {
 
     private Replica onAnEmptyDisk() throws IOException {
         MemoryBudget memory = new MemoryBudget(1 << random.nextInt(14, 20), 0, 1 << 16, 1 << 20);
-        return new Replica(newFolder(), shard, founders, memory);
+        Replica replica = new Replica(newFolder(), shard, founders, memory);
+        replica.stamp(format);
+        return replica;
     }
 
     private Path newFolder() {

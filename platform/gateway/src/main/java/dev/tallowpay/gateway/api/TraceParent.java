@@ -2,16 +2,15 @@ package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.rpc.Trace;
 import io.netty.util.AsciiString;
-import java.util.HexFormat;
 import java.util.stream.IntStream;
 
-/** Reads the W3C header: a version, a trace's id, a parent's id and flags, in hexadecimal with dashes between. */
+/** Reads the W3C header: a version, a trace's id, a parent's id and flags, in lower-case hexadecimal with dashes between. */
 final class TraceParent {
     private static final int CHARS = 55;
     private static final int SAMPLED = 1;
 
     private static final long[] DIGITS = IntStream.range(0, 256)
-            .mapToLong(c -> HexFormat.isHexDigit(c) ? HexFormat.fromHexDigit(c) : -1)
+            .mapToLong(c -> "0123456789abcdef".indexOf(c))
             .toArray();
 
     private TraceParent() {}
@@ -36,6 +35,7 @@ final class TraceParent {
         // Later versions may add fields; version ff is reserved.
         boolean ends = header.length() == CHARS || (version > 0 && text[at + CHARS] == '-');
         return (version | first | second | third | fourth | parentHigh | parentLow | flags) >= 0
+                        && (parentHigh | parentLow) != 0
                         && version != 0xff
                         && ends
                 ? new Trace((first << Integer.SIZE) | second, (third << Integer.SIZE) | fourth, parent)

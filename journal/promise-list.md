@@ -121,6 +121,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - C5 It retries only as tabled, asks for room after silence, and leaves a dead, frozen or cut-off gateway. [client]
 - C6 Bad keys, tokens and text are not sent. The token is asked for at each attempt, and a throw gives `no_token`. [client]
 - C7 The JavaScript client gives the same four outcomes, retries only as tabled, and rounds no sum. With `storage`, a reloaded page finds each write that is not settled. [javascript]
+- C8 The Java client dates every attempt by its call's start. An answer corrects its clock for that gateway alone, and never makes it worse. [client]
 
 ## Library
 

@@ -404,6 +404,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [Young traffic gets no ceiling](ceiling-misses-young-traffic.md)
 - [A dip of the traffic held back the surge after it](dip-starts-ceiling.md)
 - [Two `traceparent` lines got 400](gateway-two-traceparents-refused.md)
+- [An invalid `traceparent` was continued](gateway-invalid-traceparent-continued.md)
 - [Of four or five hosts, some were never repaired](lone-host-never-repaired.md)
 - [Valid keys of a provider were passed over without a word](public-extra-key-op-drops-key.md)
 - [Output that nobody read stopped elections and the fetching of keys](public-unread-log-blocks-threads.md)

@@ -94,6 +94,11 @@ final class FollowerProgress {
         return eligible && !probing && match >= index && silentMillis() <= RESPONSIVE_MILLIS;
     }
 
+    /** Whether its disk has a log that counts, also after a restart. */
+    boolean holdsLog() {
+        return eligible && match > 0;
+    }
+
     void tick() {
         heartbeatDue = true;
         if (match >= log.commit()) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -77,6 +78,20 @@ final class Followers {
     /** Whether these followers would be a quorum with the leader, or without it if it is not {@code included}. */
     boolean reach(Quorum wanted, boolean included, Predicate<FollowerProgress> these) {
         return wanted.reachedBy(id -> id == member.config().self() ? included : these.test(feedOf(id)));
+    }
+
+    /**
+     * Whether enough voters hold the log for the group to outlive one lost disk. A founder that has stored nothing cannot be told
+     * from one that has lost its disk, so until then the group must take no command. With three voters that takes all of
+     * them, as their first election did.
+     */
+    boolean haveFounded() {
+        List<Integer> all = member.log().membership().voters();
+        IntPredicate holds = voter -> voter == member.config().self()
+                ? member.log().durable() > 0
+                : member.loss().covers(voter) || feedOf(voter).holdsLog();
+        return all.stream().allMatch(holds::test)
+                || all.stream().allMatch(lost -> quorum.intersectedBy(holds.and(voter -> voter != lost)));
     }
 
     private IntToLongFunction valueOf(long own, ToLongFunction<FollowerProgress> theirs) {

@@ -25,6 +25,9 @@ final class Leader {
     private final long openingIndex;
 
     private long readRound;
+    /** Whether the group has begun. See {@link Followers#haveFounded}. */
+    private boolean founded;
+
     /** Set each tick, and by a change, so that the next follows as soon as that one commits. */
     private boolean changeDue;
 
@@ -35,6 +38,7 @@ final class Leader {
         succession = new LeadershipTransfer(member, followers);
         reconfiguration = new Reconfiguration(member, followers, succession);
         followers.update();
+        founded = !log.blank();
         ByteString change =
                 electors.equals(log.membership()) && electors.logged() ? ByteString.EMPTY : changeTo(electors);
         // Two messages end to end parse as one, and a change must come first.
@@ -53,7 +57,7 @@ final class Leader {
 
     /** Until its own first entry commits, a leader does not know how much of its log is committed. */
     boolean serving() {
-        return log.commit() >= openingIndex && !succession.underWay();
+        return founded && log.commit() >= openingIndex && !succession.underWay();
     }
 
     long append(ByteString payload) {
@@ -113,6 +117,7 @@ final class Leader {
         if (onQuorum >= openingIndex) {
             log.commitTo(onQuorum);
         }
+        founded = founded || followers.haveFounded();
         if (changeDue && serving() && log.membership().at().index() <= log.commit()) {
             changeDue = false;
             reconfiguration.next().ifPresent(this::change);

@@ -2,41 +2,41 @@ package dev.tallowpay.raft.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.raft.Obstacle;
-import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.wire.Message;
 import java.util.Objects;
-import org.junit.jupiter.api.Tag;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/**
- * A founder dies before it stores an entry, and again before it has caught up. It never lost a disk, but its disk is that
- * of a replica that did.
- */
+/** A founder is cut off before it stores an entry. It never lost a disk, but its disk is that of a replica that did. */
 class LateFounderTest {
     private final Group group = new Group(1, 0, Layout.SHARD);
     private final Machine second = group.machine(1);
     private final Machine late = group.machine(2);
 
-    LateFounderTest() {
+    private void cutOffAt(Message.KindCase kind) {
         group.network().setDelayMillis(5);
         group.eavesdrop(letter -> {
-            if (letter.message().hasAppend()) {
+            if (letter.message().getKindCase() == kind) {
                 group.network().isolate(late.self());
             }
         });
         group.world().runFor(1_000);
         late.crash();
-        assertThat(group.judge().lastAcknowledgedWrite()).isPositive();
+        assertThat(group.leaders()).isNotEmpty();
         assertThat(stored()).isZero();
-
         group.eavesdrop(_ -> {});
         group.network().heal();
+    }
+
+    /** It has the first of the log, and no more, when all crash. */
+    private void crashWhileItCatchesUp() {
         late.start();
         for (int millis = 0; millis < 3_000 && stored() == 0; millis++) {
             group.world().runFor(1);
         }
         assertThat(stored()).isPositive();
-        assertThat(late.is(Raft.State.REJOINING)).isTrue();
         late.setDiskFull(true);
         group.machines().forEach(Machine::crash);
         late.setDiskFull(false);
@@ -44,27 +44,49 @@ class LateFounderTest {
 
     @Test
     void itCatchesUpFromTheOtherTwo() {
-        group.machines().forEach(Machine::start);
+        cutOffAt(Message.KindCase.APPEND);
+        crashWhileItCatchesUp();
 
-        group.world().runFor(3_000);
-        group.settle();
+        restartAndTakeWrites();
     }
 
-    /** Expected to fail its goal. It passes for as long as the bug shows. */
-    @Tag("known-issue")
-    @Test
-    void oneEmptiedDiskStopsTheGroupUntilItIsPutBack() {
-        Image whole = second.image();
+    @ParameterizedTest
+    @EnumSource(names = {"CANVASS", "APPEND"})
+    void oneEmptiedDiskDoesNotStopTheGroupWhileItCatchesUp(Message.KindCase cut) {
+        cutOffAt(cut);
+        crashWhileItCatchesUp();
         second.wipe();
-        group.machines().forEach(Machine::start);
 
-        group.world().runFor(10_000);
-        assertThat(group.leaders()).isEmpty();
-        assertThat(Objects.requireNonNull(late.server()).raft().obstacle()).contains(Obstacle.TWO_EMPTY);
+        restartAndTakeWrites();
+    }
 
-        second.replaceDisk(whole);
-        second.start();
+    @Test
+    void norBeforeItHasBegunTo() {
+        cutOffAt(Message.KindCase.APPEND);
+        group.machines().forEach(Machine::crash);
+        // No leader has served, so the cluster still counts the group as founding.
+        second.replaceDisk(Image.empty(true));
+
+        restartAndTakeWrites();
+    }
+
+    @Test
+    void theGroupBeginsWithoutItOnlyIfItIsDeclaredLost() {
+        cutOffAt(Message.KindCase.APPEND);
         group.world().runFor(3_000);
+        assertThat(group.judge().lastAcknowledgedWrite()).isZero();
+
+        for (Machine survivor : group.machines().subList(0, 2)) {
+            Objects.requireNonNull(survivor.server()).raft().declareLost(Set.of(late.self()));
+        }
+        group.world().runFor(1_000);
+        assertThat(group.judge().lastAcknowledgedWrite()).isPositive();
+    }
+
+    private void restartAndTakeWrites() {
+        group.machines().forEach(Machine::start);
+        group.world().runFor(3_000);
+        assertThat(group.longestOutageMillis(1_000)).isLessThan(500);
         group.settle();
     }
 

@@ -29,9 +29,6 @@ final class Machine {
     private long downUntil;
     private int starts;
     private boolean diskLost;
-    /** It started with an empty log after something had committed, and has not rejoined since. */
-    private boolean missedTheFounding;
-
     private boolean diskFull;
     /** What {@link #mislayDisk} took out, until the replica has taken part on another. */
     private @Nullable Image mislaid;
@@ -108,8 +105,6 @@ final class Machine {
     void start() {
         if (server == null && world.nanos() >= downUntil) {
             frozenUntil = 0;
-            missedTheFounding |=
-                    !diskLost && platter.last().index() == 0 && group.judge().committed() > 0;
             Server[] started = new Server[1];
             SimLog log = new SimLog(
                     platter,
@@ -166,7 +161,6 @@ final class Machine {
         event.run();
         process.endTurnSoon();
         diskLost &= is(Raft.State.REJOINING);
-        missedTheFounding &= is(Raft.State.REJOINING);
         if (process.raft().admitted()) {
             mislaid = null;
         }
@@ -265,7 +259,6 @@ final class Machine {
     /** The rule's assumption: another disk may be lost only while this holds. A newcomer has nothing to lose yet. */
     boolean diskSound() {
         return !diskLost
-                && ((platter.last().index() > 0 && !missedTheFounding)
-                        || self >= group.layout().size());
+                && (platter.last().index() > 0 || self >= group.layout().size());
     }
 }

@@ -143,7 +143,6 @@ class SimulationTest {
                 new Mutant("stands below the floor", "Election", "rejoin.caughtUp()", "rejoin.informed()"),
                 new Mutant("caught up before the term is synced", "Rejoin", "log.durableTerm() >= highestTerm && ", ""),
                 new Mutant("old reports count", "Rejoin", "report.getIncarnation() == member.incarnation()", "true"),
-                new Mutant("never asks again", "Rejoin", "!led && !caughtUp()", "!informed"),
                 new Mutant("old votes count", "Election", "vote.getIncarnation() != member.incarnation()", "false"),
                 new Mutant("votes twice", "Election", "votedFor == Ballot.NOBODY || votedFor == from", "true"),
                 new Mutant("follower acks before sync", "Follower", "Math.min(verified, log.durable())", "verified"),

@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster's whole folder goes back to an old copy, the control group's data included. */
 class FolderGoneBackTest extends CommandTest {
@@ -79,7 +81,7 @@ class FolderGoneBackTest extends CommandTest {
     }
 
     @Test
-    void aGrowthThatIsGivenUpHasItsWritesListed() throws IOException {
+    void aGrowthThatIsGivenUpHasItsWritesListedAndCanBeMadeAgain() throws IOException {
         try (TestCluster cluster = upWithACopy()) {
             tallowpay("apply", "--dir", folder, "--topology", topology(2)).ok();
             Placement grown = Placement.of(Cluster.open(folder).slotTable());
@@ -95,6 +97,64 @@ class FolderGoneBackTest extends CommandTest {
                     .containsExactlyInAnyOrderElementsOf(SHOPPERS.stream()
                             .map(shopper -> List.of(shopper, "lost", "2", "applied", "open"))
                             .toList());
+
+            tallowpay("apply", "--dir", folder, "--topology", topology(2)).ok();
+            assertThat(Cluster.open(folder).layout().groups()).containsExactly(0, 2);
+            assertThat(SHOPPERS)
+                    .allMatch(shopper -> buy(cluster, shopper, "first", 1).replayed());
+        }
+    }
+
+    @Test
+    void anEditThatMovesTheArchiveAndAddsAGroupNamesTheLossAndEndsOnceThatIsMended() throws IOException {
+        try (TestCluster cluster = upWithACopy()) {
+            SHOPPERS.forEach(shopper -> buy(cluster, shopper, "lost", 2));
+            goBack();
+            archive = Files.move(archive, dir.resolve("moved"));
+
+            Shell.Result up = tallowpay("up", "--dir", folder, "--topology", topology(2));
+            assertThat(up.err()).contains("Store group 0 has lost history");
+            assertThat(up.exitCode()).isEqualTo(1);
+            assertThat(Cluster.open(folder).view().getNextGroup()).isEqualTo(1);
+
+            assertThat(tallowpay("accept-loss", "--dir", folder, 0).ok()).contains("none is given up");
+            tallowpay("apply", "--dir", folder, "--topology", topology(2)).ok();
+            assertThat(SHOPPERS)
+                    .allMatch(shopper -> buy(cluster, shopper, "lost", 2).replayed());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGroupThatOnlyTheReplicasDisksKnowOfServesAgain(boolean theyKeptAView) throws IOException {
+        try (TestCluster cluster = upWithACopy()) {
+            tallowpay("apply", "--dir", folder, "--topology", topology(2)).ok();
+            SHOPPERS.forEach(shopper -> buy(cluster, shopper, "later", 2));
+            tallowpay("down", "--dir", folder).ok();
+            for (int n = 0; n < 6; n++) {
+                Path volume = dir.resolve("copies/store-" + n);
+                Folders.delete(volume);
+                Files.move(folder.resolve("store-" + n), volume);
+                if (!theyKeptAView) {
+                    Folders.delete(volume.resolve("view"));
+                }
+            }
+            putTheCopyBack();
+
+            Shell.Result up = tallowpay("up", "--dir", folder);
+            if (theyKeptAView) {
+                up.ok();
+            } else {
+                assertThat(List.of(
+                                up.err(), tallowpay("status", "--dir", folder).out()))
+                        .allSatisfy(said -> assertThat(said).contains("with 2 store groups", "tallowpay apply"));
+                tallowpay("apply", "--dir", folder, "--topology", topology(2)).ok();
+            }
+            assertThat(SHOPPERS)
+                    .allMatch(shopper -> buy(cluster, shopper, "later", 2).replayed());
+            Instant served = Instant.now();
+            Eventually.until("a cut of both groups", () -> hasCutAfter(served));
+            assertThat(tallowpay("books", "--dir", folder).ok()).contains("The books balance.");
         }
     }
 
@@ -114,6 +174,10 @@ class FolderGoneBackTest extends CommandTest {
         Instant now = Instant.now();
         Eventually.until("the archive to have it all", () -> hasCutAfter(now));
         tallowpay("down", "--dir", folder).ok();
+        putTheCopyBack();
+    }
+
+    private void putTheCopyBack() throws IOException {
         Folders.delete(folder);
         Files.move(dir.resolve("copies"), folder);
     }

@@ -13,6 +13,7 @@ import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.remote.Census;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.secrets.Rehearsal;
+import dev.tallowpay.control.plan.Progress;
 import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Node;
@@ -30,7 +31,17 @@ import java.util.stream.Stream;
 
 /** Gives the control group a topology, and waits until the whole cluster has its shape. */
 public record Reshaping(Cluster cluster, Topology topology, Consumer<String> progress) {
+    /** Changes nothing if it would move slots while a group is known to have lost history. */
     public void run() {
+        run(true);
+    }
+
+    /** For a topology that the store needs to deal with a loss. If there is one, only the change of groups waits. */
+    public void runEvenAfterALoss() {
+        run(false);
+    }
+
+    private void run(boolean needsHistory) {
         Copies.refuse(cluster);
         try (Watch watch = new Watch(cluster, progress)) {
             if (cluster.folder().hasRunNodes()) {
@@ -41,7 +52,7 @@ public record Reshaping(Cluster cluster, Topology topology, Consumer<String> pro
             Topology before = cluster.topology();
             Limits.checkRunning(cluster, topology, status);
             Rehearsal.ofCertificates(cluster, topology);
-            if (topology.shards() != cluster.layout().groups().size()) {
+            if (needsHistory && topology.shards() != cluster.layout().groups().size()) {
                 new Census(cluster).requireHistory();
             }
             try (Ports.Lease ports = portsForNewNodes(before)) {
@@ -59,7 +70,10 @@ public record Reshaping(Cluster cluster, Topology topology, Consumer<String> pro
                 ? Specs.withAllSettings(before.getSpec())
                 : TopologySpec.of(topology, text, before, basePort);
         try {
-            watch.run(admin -> admin.apply(spec, before.getSpecVersion()));
+            watch.run(admin -> admin.apply(spec, before.getSpecVersion()), status -> {
+                failOnALoss(status, text);
+                return false;
+            });
         } catch (InputException e) {
             if (cluster.view().getSpecVersion() == before.getSpecVersion()) {
                 throw e;
@@ -69,6 +83,17 @@ public record Reshaping(Cluster cluster, Topology topology, Consumer<String> pro
             }
             // The same command on another host was first, with other ports.
             carryOut(watch, cluster.view(), basePort);
+        }
+    }
+
+    /** A group may learn of its loss only from the topology, if that names the archive's new place. */
+    private static void failOnALoss(Response status, String settings) {
+        if (status.getState().getSpec().getSettings().equals(settings)) {
+            Progress.lossInTheWay(status).ifPresent(group -> {
+                throw new ClusterException(
+                        "Store group %s has lost history, and takes no writes. Put its newest data back, or run 'accept-loss'. The topology is taken, and the change of store groups then goes on by itself."
+                                .formatted(group));
+            });
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.control.leader.ForgottenMembers;
 import dev.tallowpay.control.plan.HostChooser;
 import dev.tallowpay.control.state.SeatPlacement;
+import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Heartbeat;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Response;
@@ -41,7 +42,22 @@ public record Advice(Cluster cluster) {
                             .formatted(String.join(", ", awaited), cluster.dir(), String.join(" ", awaited)));
         }
         status.ifPresent(known -> lines.addAll(onOutdatedGroups(known)));
+        onUnknownGroups(status.map(Response::getState).orElse(cluster.view())).ifPresent(lines::add);
         return lines;
+    }
+
+    /** The store has told the control group of a group that it never founded, and no replica had a view to mend that. */
+    public Optional<String> onUnknownGroups(ClusterState view) {
+        var state = new dev.tallowpay.control.state.Cluster(view);
+        List<Integer> holders = state.slots().groups();
+        return holders.stream()
+                .filter(group -> group >= view.getNextGroup())
+                .findFirst()
+                .map(group ->
+                        ("Store group %s has slots, and their owners get no answer: the control group's data is from before that group was added."
+                                        + " Leave all replicas' folders in place, and apply the topology that the cluster last had, with %s store groups:%n"
+                                        + "  tallowpay apply --dir %s --topology FILE")
+                                .formatted(group, holders.size(), cluster.dir()));
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.NodeConfigs;
+import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.ApiClient;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.remote.NodeStatus;
@@ -233,6 +234,9 @@ public final class Readiness {
         if (++pauses % PAUSES_BETWEEN_COMPARISONS == 0) {
             cluster.reload();
             requireHostsToAgree(cluster);
+            new Advice(cluster).onUnknownGroups(cluster.view()).ifPresent(advice -> {
+                throw new ClusterException(advice);
+            });
             if (conversions.goOn(
                     cluster.status(nodes.stream().filter(Slot::isReplica).toList()))) {
                 deadline = System.nanoTime() + limit.toNanos();

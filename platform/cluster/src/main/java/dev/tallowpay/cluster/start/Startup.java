@@ -19,6 +19,7 @@ import dev.tallowpay.cluster.process.Launching;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.standby.Rehearsals;
+import dev.tallowpay.node.control.KeptView;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import java.time.Duration;
 import java.util.Collection;
@@ -56,6 +57,7 @@ public final class Startup {
     /** Returns when this machine's nodes are ready, and every shard takes writes. */
     public void up() {
         awaitOwnHost();
+        takeUpKeptViews();
         rehearseIfNew();
         Predicate<Daemon> all = daemon -> !(daemon instanceof Slot slot) || slot.startsWithCluster();
         // Ports are chosen and used under one hold of the lock, or a second `up` could move them in between.
@@ -69,7 +71,7 @@ public final class Startup {
             announceEdit();
             if (hasMovedArchive()) {
                 awaitControlLeader();
-                applyEdit();
+                edit().ifPresent(Reshaping::runEvenAfterALoss);
             }
             new Readiness(cluster, LIMIT, notes).await();
             deadline = System.nanoTime() + LIMIT.toNanos();
@@ -77,7 +79,7 @@ public final class Startup {
         // Until the view says so, a replica that lost its disk would take its group for one that has yet to begin.
         await(() -> Optional.of("the control group has yet to note that the store has begun")
                 .filter(_ -> cluster.layout().isBeginning()));
-        applyEdit();
+        edit().ifPresent(Reshaping::run);
         Manifest.write(cluster);
     }
 
@@ -88,9 +90,21 @@ public final class Startup {
         }
     }
 
-    private void applyEdit() {
-        if (cluster.folder().topologies().awaitsApply()) {
-            new Reshaping(cluster, cluster.topology(), notes).run();
+    private Optional<Reshaping> edit() {
+        return Optional.of(new Reshaping(cluster, cluster.topology(), notes))
+                .filter(_ -> cluster.folder().topologies().awaitsApply());
+    }
+
+    /** The control group takes a newer view from any node, so this also brings that up to date. */
+    private void takeUpKeptViews() {
+        for (Slot store : cluster.localSlots()) {
+            if (store.isReplica()) {
+                new KeptView(cluster.dataDir(store)).ifAheadOf(cluster.view()).ifPresent(view -> {
+                    notes.accept("This folder is older than the data of %s. It takes the cluster's shape from there."
+                            .formatted(store.name()));
+                    cluster.learn(view);
+                });
+            }
         }
     }
 
@@ -142,6 +156,7 @@ public final class Startup {
         Holds holds = new Holds(cluster.folder());
         Predicate<Daemon> chosen = named.or(daemon -> daemon instanceof ControlDaemon && !holds.has(daemon));
         awaitOwnHost();
+        takeUpKeptViews();
         if (!cluster.folder().locked(() -> launchWhatCanRun(chosen))) {
             launchTheRest(chosen);
         }

@@ -18,7 +18,7 @@ record GroupSteps(Observations heard, Absences absences) {
         int wanted = Specs.storeGroups(draft);
         if (staying.size() < wanted && !draining.isEmpty()) {
             enter(draft, draining.getFirst(), Group.Stage.SERVING);
-        } else if (staying.size() < wanted && staying.stream().noneMatch(group -> draft.isUnused(group))) {
+        } else if (staying.size() < wanted && staying.stream().allMatch(group -> isSound(draft, group))) {
             int id = draft.state().getNextGroup();
             draft.edit().setNextGroup(id + 1);
             if (Seats.found(draft, id, heard::answers)) {
@@ -61,7 +61,15 @@ record GroupSteps(Observations heard, Absences absences) {
         }
     }
 
-    /** A group cannot replace a founder before it has begun. But until it has slots, another group will do as well. */
+    /** A group that has lost history may have given slots to the number that is next. */
+    private boolean isSound(Cluster cluster, Group group) {
+        return !cluster.isUnused(group) && heard.trusted(group.getId()).isPresent();
+    }
+
+    /**
+     * A group cannot replace a founder before it has begun, nor begin under a number that a history which was given up has
+     * used. But until it has slots, another group will do as well.
+     */
     private void found(Draft draft, Group group) {
         int floor = draft.state().getTokenKeys().getFloor();
         if (heard.reports(
@@ -69,12 +77,22 @@ record GroupSteps(Observations heard, Absences absences) {
                 leader -> leader.getTokenFloor() >= floor
                         && leader.getClosedList().containsAll(draft.formerGroups()))) {
             enter(draft, group, Group.Stage.SERVING);
-        } else if (draft.isUnused(group)
-                && draft.holders(group.getId()).stream()
-                        .anyMatch(founder ->
-                                !draft.isWelcome(founder) || absences.isOverdue(draft, draft.hostOf(founder)))) {
+        } else if (draft.isUnused(group) && (lacksAFounder(draft, group) || hasASpentNumber(draft, group))) {
             abandon(draft, group);
         }
+    }
+
+    private boolean lacksAFounder(Cluster cluster, Group group) {
+        return cluster.holders(group.getId()).stream()
+                .anyMatch(
+                        founder -> !cluster.isWelcome(founder) || absences.isOverdue(cluster, cluster.hostOf(founder)));
+    }
+
+    /** If another group has lost history too, what this one lacks may yet be wanted. */
+    private boolean hasASpentNumber(Cluster cluster, Group group) {
+        return heard.lacksHistory(group.getId())
+                && cluster.storeGroups(other -> !other.equals(group) && Progress.stays(other)).stream()
+                        .allMatch(other -> isSound(cluster, other));
     }
 
     /** The group's own word counts too, for the control group's table may be behind. */

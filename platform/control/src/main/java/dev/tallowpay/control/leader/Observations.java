@@ -181,6 +181,13 @@ final class Observations {
                 .filter(report -> report.getLeader().getDoubt() == 0 && !report.getLacksHistory());
     }
 
+    /** Whether the group's leader knows it to have lost writes. */
+    boolean lacksHistory(int group) {
+        return fresh(groupLeaders.get(group))
+                .filter(heartbeat -> heartbeat.getReplica().getLacksHistory())
+                .isPresent();
+    }
+
     boolean reports(int group, Predicate<LeaderReport> fact) {
         return trusted(group).map(ReplicaReport::getLeader).filter(fact).isPresent();
     }

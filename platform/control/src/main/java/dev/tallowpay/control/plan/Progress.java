@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** What separates a cluster from its spec, in words for the operator. */
 public final class Progress {
@@ -36,6 +37,21 @@ public final class Progress {
 
     public static boolean stays(Group group) {
         return group.getStage() == Group.Stage.FOUNDING || group.getStage() == Group.Stage.SERVING;
+    }
+
+    /** A group that has lost history, if store groups are to be added or removed, which waits for that. */
+    public static Optional<Integer> lossInTheWay(Response status) {
+        Cluster cluster = new Cluster(status.getState());
+        if (!status.hasState() || cluster.slots().groups().size() == Specs.storeGroups(cluster)) {
+            return Optional.empty();
+        }
+        return status.getHeardList().stream()
+                .filter(beat ->
+                        beat.getReplica().hasLeader() && beat.getReplica().getLacksHistory())
+                .flatMap(beat -> cluster.node(beat.getNode()).stream())
+                .filter(node -> node.hasSeat() && !cluster.isUnused(cluster.groupOf(node)))
+                .map(node -> node.getSeat().getGroup())
+                .findFirst();
     }
 
     public static boolean isMisplaced(Cluster cluster, Node node) {

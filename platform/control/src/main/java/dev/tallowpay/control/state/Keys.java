@@ -11,6 +11,7 @@ import dev.tallowpay.files.Sha256;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -112,6 +113,23 @@ public final class Keys {
                 .filter(key -> key.getVersion() < ring.getFloor())
                 .forEach(Key.Builder::clearSecret);
         return ring;
+    }
+
+    /** It still says which keys they were. */
+    public static ClusterState withoutSecrets(ClusterState state) {
+        ClusterState.Builder open = state.toBuilder();
+        open.getTokenKeysBuilder().getKeysBuilderList().forEach(Key.Builder::clearSecret);
+        open.getLinkKeysBuilder().getKeysBuilderList().forEach(Key.Builder::clearSecret);
+        return open.build();
+    }
+
+    /** Undoes {@link #withoutSecrets}, unless a key was added or retired between the two states. */
+    public static Optional<ClusterState> withSecretsOf(ClusterState donor, ClusterState open) {
+        ClusterState whole = open.toBuilder()
+                .setTokenKeys(donor.getTokenKeys())
+                .setLinkKeys(donor.getLinkKeys())
+                .build();
+        return Optional.of(whole).filter(_ -> withoutSecrets(whole).equals(open));
     }
 
     /** The state as a backup or a report may hold it. Of the keys, only the token key's version is left. */

@@ -27,6 +27,12 @@ public final class Views {
         return sameCluster(view.getIdentity(), than.getIdentity()) && view.getVersion() > than.getVersion();
     }
 
+    /** Whether a store group was founded or removed that the other does not know of. Unlike versions, those never repeat. */
+    public static boolean knowsMoreOfGroups(ClusterState view, ClusterState than) {
+        return view.getNextGroup() > than.getNextGroup()
+                || !new Cluster(than).formerGroups().containsAll(new Cluster(view).formerGroups());
+    }
+
     /**
      * Whether the later is of a cluster that was recovered from the earlier's, with all that this knows of where the data is
      * and of removed issuers. Whoever knows more of those must never pass for a part of the new cluster.

@@ -96,9 +96,14 @@ public final class ViewFollower {
         names.onChange(process::adoptNewest);
         rpc.maps().onNewer(view -> offer.accept(Trusted.parse(ClusterState.parser(), view)));
         agent.tick();
+        KeptView kept = new KeptView(config.dataDir());
         rpc.loop().every(Duration.ofNanos(Timing.HEARTBEAT_NANOS), () -> {
             agent.tick();
             host.tick();
+            // A folder that the replica has refused is left as it is.
+            if (tier.replica().isPresent() && ready.getAsBoolean()) {
+                kept.keep(cache.view());
+            }
         });
     }
 

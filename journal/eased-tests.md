@@ -7,7 +7,7 @@ A model-run review of 9305d1e7 listed the tests that had been eased after they f
 | `SimulatedDrillTest`: 90% of tickets kept, not 95% | Restored. Two seeds then failed, and [were fixed](bugs/tickets-give-way-to-unmarked-callers.md). |
 | A second admission test, with an eased workload | **Not identified.** The report names no test. In the commit that eased the first, three cases left passing tests of `AmplificationTest`: two seeds of 160 gateways, and one frozen gateway of twelve. All three are expected failures with known issues. Earlier drafts of that commit are not in the history. |
 | `DamagedFolderTest` no longer flipped a frame's header | `aRottedFrameHeaderStopsNoRebuildAndItsSegmentIsDropped` has that case. |
-| The simulation left out seed 963's fault | The bug is fixed. Its `Machine.diskSound` is narrower than before, and `LateFounderTest` is the expected failure for that. |
+| The simulation left out seed 963's fault | The bug is fixed. `Machine.diskSound` was narrowed for a late founder, and is [as it first was](bugs/store-restarted-rebuild-counts-as-log.md#a-founder-that-came-late) again. |
 | `StockTest`: buyers of reserved units waited 1 s in all | The old form takes 1,768 ms. It summed one wait at each of two ledgers, and a buyer must now [outwait a reservation of 500 ms](bugs/shop-slow-wait-times-out-the-crowd.md), so both cannot hold. `thoseWhoMeetOneLedgerWaitUnderASecondInAll` has the old limit for one ledger. |
 | `BlockedDiskTest` sent its flood 64 at a time | It floods at once again, but with elections held off: 8 runs of 8 pass on busy cores. With elections, as it first was, 12 of 12 fail. That is [an expected failure](bugs/store-flood-costs-an-election.md). |
 | `AbortedDrillTest` accepts a broken promise when descriptors are short | **Open:** it still accepts either verdict. `amplification` was at most 1.07 in six such drills, but eleven more on busy cores reached 1.171, and 1.217 in one of the two that the generator's lag voided. `recovery` is [an open bug](bugs/load-few-descriptors-keep-goodput-down.md) with a script. The drill runs for 32 s, not 19, which was too short for a verdict on it in one run of three. The first form required a void run, which the generator no longer has. |

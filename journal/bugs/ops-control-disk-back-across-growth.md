@@ -1,4 +1,4 @@
-# Open: a control group that has gone back across a growth does not notice
+# A control group that had gone back across a growth did not notice
 
 **Found by** a model-run outside test of the operator's tools.
 
@@ -6,9 +6,21 @@
 
 **Cause.** A control member that is alone believes its old disk. It learns the slot table from the store, although that names a group which it lacks.
 
-**Fixed in part.** Group 0 ships its log with that view, and `restore` exited 0 without the other group. It now fails if a restored group has given slots to one that the cut's view never founded: `ShippingTest.aCutWhoseViewsLackAGroupThatHasSlotsIsAnError`, and the script with `--restore`.
+**`restore`.** Group 0 ships its log with that view, and `restore` exited 0 without the other group. It now fails if a restored group has given slots to one that the cut's view never founded: `ShippingTest.aCutWhoseViewsLackAGroupThatHasSlotsIsAnError`.
 The state is checked and not the view, since a view from before the control group has learnt the table looks sound.
 
-**Not tried.** Having the control group take the missing group back by itself.
+**Fix.** The control group already catches up with any node that has a newer view, but all views lay in the cluster's folder and went back with it. Now each replica also keeps its view in its data folder, without the keys' secrets (`KeptView`).
+A start takes that up before it launches anything, if it is later than the folder's and knows of a group that was added or removed since. The secrets come from the folder's view, so the result is exactly a state that the control group once committed.
 
-**Test.** The script of this name, which is expected to fail.
+If a key has changed too, or the replicas ran only an earlier release, there is no such state. `up` then fails, and it and `status` say which `apply` brings the group back.
+
+| Option | Why not |
+|---|---|
+| Found the missing group from the slot table | The table has no hosts, ports or replaced replicas, and the control group cannot write the topology's text. |
+| Take the view from the store's log | It is known only after an election, by when the control group has made versions of its own. A file is read before either starts. |
+| Keep the secrets in the file too | Whoever has a snapshot of a data volume would have the link key. |
+| Take up any later view | Versions repeat after a rollback. A disk from a history that was given up could then undo the changes since. With a group more, it still can until the cluster has grown again, as can a host that returns with that view. |
+
+**Cost.** A replica writes and syncs one small file for each view.
+
+**Test.** `FolderGoneBackTest.aGroupThatOnlyTheReplicasDisksKnowOfServesAgain`, with and without the file.

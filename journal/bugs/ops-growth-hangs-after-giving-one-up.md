@@ -1,4 +1,4 @@
-# Open: a growth hangs after an earlier one was given up
+# A growth hung after an earlier one was given up
 
 **Found by** a model-run check of [the refusal to catch up across a growth](ops-rollback-across-growth.md), on real processes.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The control group has gone back too, so it uses the number 1 again. The new group finds the evidence of the old one's writes, and reports lost history. `accept-loss` knows no group that is still founding.
 
-**Way out.** `apply` the smaller topology, and then the larger one. That group gets the number 2.
+**Fix.** The control group already gave up a founding group that had lost a founder, and went on with the next number. It now does the same with one that reports lost history, provided that it has no slots and every other group is trusted.
 
-**Not tried.** Having `--give-up` skip the numbers that the archive's view has used.
+**Rejected on paper.** Having `--give-up` raise the next number above the archive's. That needs a new request to the control group, and helps neither a cluster that has already given up, nor one whose archive was out of reach then.
+It must also wait for the last group's acceptance, or the next `accept-loss` would no longer see that the archive's state [does not fit](ops-rollback-across-growth.md).
 
-**Test.** The script of this name, which is expected to fail. `--twice` takes the way out.
+**Limit.** A new group waits only 3 s for the archive. If that is down during the second growth, the group gets its slots, and stops when it reads the old mark. `accept-loss --give-up` should then keep its writes, as for any second history. That was not tried.
+
+**Test.** `FolderGoneBackTest.aGrowthThatIsGivenUpHasItsWritesListedAndCanBeMadeAgain`.

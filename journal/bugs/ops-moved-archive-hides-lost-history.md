@@ -1,4 +1,4 @@
-# Open: `up` applies a whole edit early if the archive has moved
+# `up` hid a loss behind a growth if the archive had moved
 
 **Found by** a model-run review of the code.
 
@@ -6,8 +6,14 @@
 
 **Cause.** [The store must learn the archive's new place before it can serve](record-late-archive-lets-keys-pay-again.md), and the control group takes only whole topologies.
 
-**Fixed in part.** A change of `keep_days` or `keep_local_mib` did the same. Now only the place and its credentials count: `StartupTest`, and the script with `--keep-days`.
+**Fix.** The control group founds no group until it trusts all the others, so the edit can be taken whole while the shape stays. That also keeps the next number where it was, by which `accept-loss` judges whether the archive's state fits.
+The command that follows a change of groups ends as soon as a leader reports lost history, with exit code 1. The growth goes on by itself once the loss is mended.
+`up` takes such an edit even if another witness has shown the loss first, since `accept-loss` needs the archive's new place.
+
+A change of `keep_days` or `keep_local_mib` is not applied early: `StartupTest`.
 
 **Rejected on paper.** If the archive's part is applied alone, each host takes that topology up, and sets the rest of the edit aside. If `up` does not wait for the change, it probes nodes that are leaving.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** A growth begins only while every group has a leader. It could not end without that before.
+
+**Test.** `FolderGoneBackTest.anEditThatMovesTheArchiveAndAddsAGroupNamesTheLossAndEndsOnceThatIsMended`.

@@ -22,17 +22,20 @@ Storing the floor was rejected on paper: its only holder may lose an unsynced en
 **Cost:** Two more syncs in a rebuild. The ballot's record has a payload of one byte meanwhile, which earlier releases ignore.
 If two emptied replicas both restart while the third is rebuilding them, and it no longer leads, the shard now stops, as it does when they are still empty.
 
-## A second cost: a founder that came late
+## A founder that came late
 
-C misses the founding, takes part of the log, and restarts. B is emptied. Only one disk was lost, and the shard used to go on. Now it stops, and loses nothing.
+C misses the founding, takes part of the log, and restarts. B is emptied. Only one disk was lost, and the shard used to go on. With the note it stopped, and lost nothing.
 Seed 2229 of `MembershipSimulationTest` found this, and `LateFounderTest` plays it step by step.
 
 The replicas cannot safely do better. Take another history: B and C acknowledged writes that A lacks, C was emptied and took the same part of the log, and then B was emptied.
 All three disks are the same in both, and in the second, going on loses those writes. Only C's past differs, and an emptied disk keeps no trace of it.
 That C may begin a group proves nothing either: it takes that from its view of the cluster, which can say "founding" after the first writes.
 
-So the simulation takes no second disk while such a founder catches up, which is less than it asked before.
-It first went by the ballot's note, so a note written by mistake would have switched the fault off. It now sees for itself that a founder started with an empty log after something had committed.
+One fix was tried and not kept: an empty log whose ballot has a vote, and no note, is a founder's. With C cut off one message sooner, before it votes, the shard stopped as before. It also let an empty copy from that moment count as a log.
 
-One fix was tried: an empty log whose ballot has a vote, and no note, is a founder's. That cures the steps of `LateFounderTest`, and `EmptyVoterTest` passes. With C cut off one message sooner, before it votes, the shard stops as before.
-It was not kept: it closes only the milliseconds between a vote and the first entry, and lets an empty copy from that moment count as a log.
+**The fix is not to get there.** A leader whose log has no command serves only once so many voters hold its log that the group outlives one lost disk: all of three, or four of five. The first election needs as many, so this prolongs the founding by a round trip, and adds no state.
+Until then nothing is acknowledged and the cluster counts the group as founding, so empty disks may begin it anew. A founder that dies for good in that round trip now holds the group up, like one that died just before. An operator's word that it is lost excuses it.
+A group with a command in its log is never held, and a store's leader logs its format at once.
+
+The simulation had taken no second disk while such a founder caught up. It does again.
+With the first writes a moment later, none of its 1,000 seeds found the planted bug "never asks again" any more. `LostFloorTest` now plays that case, and must find it in 20 seeds.

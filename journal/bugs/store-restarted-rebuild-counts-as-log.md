@@ -33,9 +33,10 @@ That C may begin a group proves nothing either: it takes that from its view of t
 
 One fix was tried and not kept: an empty log whose ballot has a vote, and no note, is a founder's. With C cut off one message sooner, before it votes, the shard stopped as before. It also let an empty copy from that moment count as a log.
 
-**The fix is not to get there.** A leader whose log has no command serves only once so many voters hold its log that the group outlives one lost disk: all of three, or four of five. The first election needs as many, so this prolongs the founding by a round trip, and adds no state.
+**The fix is not to get there.** A group's first entry commits only once so many voters hold it that the group outlives one lost disk: all of three, or four of five. The first election needs as many, so this prolongs the founding by a round trip, and adds no state.
 Until then nothing is acknowledged and the cluster counts the group as founding, so empty disks may begin it anew. A founder that dies for good in that round trip now holds the group up, like one that died just before. An operator's word that it is lost excuses it.
-A group with a command in its log is never held, and a store's leader logs its format at once.
+A leader that knows of a commit, or has a command in its log, never waits.
+My first form held back serving and not the commit. A later leader of an idle group could then not tell that it had begun, and waited for a dead third replica: `ReplicaTest` caught that.
 
 The simulation had taken no second disk while such a founder caught up. It does again.
 With the first writes a moment later, none of its 1,000 seeds found the planted bug "never asks again" any more. `LostFloorTest` now plays that case, and must find it in 20 seeds.

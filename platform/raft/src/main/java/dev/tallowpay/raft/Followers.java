@@ -82,7 +82,7 @@ final class Followers {
 
     /**
      * Whether enough voters hold the log for the group to outlive one lost disk. A founder that has stored nothing cannot be told
-     * from one that has lost its disk, so until then the group must take no command. With three voters that takes all of
+     * from one that has lost its disk, so until then the group must commit nothing. With three voters that takes all of
      * them, as their first election did.
      */
     boolean haveFounded() {

@@ -25,7 +25,7 @@ final class Leader {
     private final long openingIndex;
 
     private long readRound;
-    /** Whether the group has begun. See {@link Followers#haveFounded}. */
+    /** Nothing commits before {@link Followers#haveFounded}, so a commit tells later leaders that it was so. */
     private boolean founded;
 
     /** Set each tick, and by a change, so that the next follows as soon as that one commits. */
@@ -38,7 +38,7 @@ final class Leader {
         succession = new LeadershipTransfer(member, followers);
         reconfiguration = new Reconfiguration(member, followers, succession);
         followers.update();
-        founded = !log.blank();
+        founded = log.commit() > 0 || !log.blank();
         ByteString change =
                 electors.equals(log.membership()) && electors.logged() ? ByteString.EMPTY : changeTo(electors);
         // Two messages end to end parse as one, and a change must come first.
@@ -57,7 +57,7 @@ final class Leader {
 
     /** Until its own first entry commits, a leader does not know how much of its log is committed. */
     boolean serving() {
-        return founded && log.commit() >= openingIndex && !succession.underWay();
+        return log.commit() >= openingIndex && !succession.underWay();
     }
 
     long append(ByteString payload) {
@@ -113,11 +113,11 @@ final class Leader {
 
     void flush() {
         long onQuorum = followers.onQuorum(log.durable(), FollowerProgress::match);
+        founded = founded || followers.haveFounded();
         // An entry of an earlier term is not safe just because a majority has it (Raft, section 5.4.2).
-        if (onQuorum >= openingIndex) {
+        if (founded && onQuorum >= openingIndex) {
             log.commitTo(onQuorum);
         }
-        founded = founded || followers.haveFounded();
         if (changeDue && serving() && log.membership().at().index() <= log.commit()) {
             changeDue = false;
             reconfiguration.next().ifPresent(this::change);

@@ -83,6 +83,17 @@ class LateFounderTest {
         assertThat(group.judge().lastAcknowledgedWrite()).isPositive();
     }
 
+    @Test
+    void aGroupThatHasBegunNeedsNoCommandToGoOnWithoutAFounder() {
+        group.setClientsActive(false);
+        group.world().runFor(1_000);
+        group.machine(group.leaders().getFirst()).crash();
+        group.world().runFor(2_000);
+
+        group.setClientsActive(true);
+        assertThat(group.longestOutageMillis(1_000)).isLessThan(500);
+    }
+
     private void restartAndTakeWrites() {
         group.machines().forEach(Machine::start);
         group.world().runFor(3_000);

@@ -38,7 +38,7 @@ final class Leader {
         succession = new LeadershipTransfer(member, followers);
         reconfiguration = new Reconfiguration(member, followers, succession);
         followers.update();
-        founded = log.commit() > 0 || !log.blank();
+        founded = !member.config().mayBegin() || log.commit() > 0 || !log.blank();
         ByteString change =
                 electors.equals(log.membership()) && electors.logged() ? ByteString.EMPTY : changeTo(electors);
         // Two messages end to end parse as one, and a change must come first.

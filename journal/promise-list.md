@@ -58,7 +58,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - S4 A voter that is silent for 30 s is voted out, and taken back when it returns. A fenced one never is. [store]
 - S5 A foreign folder is refused while the others serve. A second process on a data folder exits. [store]
 - S6 Two empty disks stop a shard. It begins empty only once, within an hour of `init`. [store], [deployment]
-- S7 A rolled-back group answers `history_lost` for open keys and prices, and fails `up`, `books` and `backup`, if any witness remembers. Its newest data, put back, loses nothing. [money]
+- S7 A rolled-back group answers `history_lost` for open keys and prices, and fails `up`, `books` and `backup`, if any witness remembers. Its newest data, put back, loses nothing. A folder that goes back across a growth takes its shape from the replicas' volumes, or names the `apply` to run. [money]
 - S8 Reads and a scrub find damage. Peers, the log or parity mend it. [store], [history]
 - S9 A replica that differs from a majority alerts and is rebuilt, keeping its old state. Without a majority it is `disputed`. [store]
 - S10 A snapshot resumes after a broken link, restart or election. A replica that needs one is not ready. [store]

@@ -209,7 +209,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [In S3, the continuous backup slowed down as the cluster aged](public-old-marks-slow-every-upload.md)
 - [One broken download ended a whole restore](public-one-reset-ends-restore.md)
 - [A leader shipped on behind a damaged object of its archived log](ops-damaged-log-object-goes-unnoticed.md)
-- [Open: `up` applies a whole edit early if the archive has moved](ops-moved-archive-hides-lost-history.md)
+- [`up` hid a loss behind a growth if the archive had moved](ops-moved-archive-hides-lost-history.md)
 - [An empty piece in the archive stopped all further bases](public-empty-piece-stops-bases.md)
 - [An election reset the backup's lag](ops-election-resets-backup-lag.md)
 - [A restored cluster had no continuous backup before `accept-loss`](ops-no-backup-before-accept-loss.md)
@@ -356,9 +356,9 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [`replace --host` changed more of the topology than its host](ops-replace-host-changes-more-than-its-host.md)
 - [`recover` could not be repeated once it had handed out its charter](ops-recover-cannot-be-repeated.md)
 - [A killed `replace --host` could not be repeated](replace-host-forgets-its-host-when-killed.md)
-- [Open: a control group that has gone back across a growth does not notice](ops-control-disk-back-across-growth.md)
+- [A control group that had gone back across a growth did not notice](ops-control-disk-back-across-growth.md)
 - [Open: an election during an outage of the archive leaves no cut before it](ops-election-in-outage-leaves-no-cuts.md)
-- [Open: a growth hangs after an earlier one was given up](ops-growth-hangs-after-giving-one-up.md)
+- [A growth hung after an earlier one was given up](ops-growth-hangs-after-giving-one-up.md)
 
 ## The gateway and admission
 

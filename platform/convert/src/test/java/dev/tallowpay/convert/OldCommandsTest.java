@@ -99,7 +99,6 @@ class OldCommandsTest {
         assertThat(stateOf("k")).isEqualTo(KeyStatus.State.OPEN);
     }
 
-    /** A known issue: see journal/bugs/store-quoted-key-answers-for-bare-key.md. */
     /** A limit: see docs/converting.md. */
     @Test
     void aKeyThatWasClosedInQuotesAlsoAnswersForTheBareKey() throws IOException {

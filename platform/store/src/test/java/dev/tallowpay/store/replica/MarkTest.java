@@ -141,7 +141,6 @@ class MarkTest {
         }
     }
 
-    /** A known issue: see journal/bugs/store-cold-start-needs-the-archive.md. */
     /** A limit: see docs/promises.md. */
     @Test
     void aColdStartNeedsTheArchiveEvenOnTheNewestDisks() throws IOException {

@@ -1,6 +1,11 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.cut.AcceptedLoss;
+import dev.tallowpay.domain.OrderIds;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.api.v4.Party;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,7 +31,8 @@ final class AcceptLossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        AcceptedLoss loss = new AcceptedLoss(dir.toChange().openOriginal(), giveUp, System.out::println);
+        AcceptedLoss loss =
+                new AcceptedLoss(dir.toChange().openOriginal(), giveUp, AcceptLossCommand::idOf, System.out::println);
         boolean unbooked = loss.accept(group);
         System.out.println("Store group " + group + " takes writes again.");
         if (unbooked) {
@@ -37,5 +43,11 @@ final class AcceptLossCommand implements Callable<Integer> {
             }
         }
         return ExitCode.OK;
+    }
+
+    private static String idOf(Party merchant, OrderId order) {
+        return OrderIds.ofSerial(
+                        OrderIds.shopperOf(order), order.getSerial().toByteArray(), Span.of(Names.subject(merchant)))
+                .text();
     }
 }

@@ -5,8 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tallowpay.domain.OrderIds;
-import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -40,11 +38,13 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
 
     private final Writer out;
     private final KeptHistory kept;
+    private final OrderNames orders;
     private final List<AbandonedWrite> waiting = new ArrayList<>();
     private long writes;
     private boolean whole = true;
 
-    AbandonedLines(Path file, KeptHistory kept) throws IOException {
+    AbandonedLines(Path file, KeptHistory kept, OrderNames orders) throws IOException {
+        this.orders = orders;
         out = Files.newBufferedWriter(file);
         this.kept = kept;
     }
@@ -92,7 +92,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
         out.write(JSON.writeValueAsString(line) + "\n");
     }
 
-    private static ObjectNode lineOf(AbandonedWrite abandoned, @Nullable KeyStatus kept) {
+    private ObjectNode lineOf(AbandonedWrite abandoned, @Nullable KeyStatus kept) {
         Write write = abandoned.write();
         ObjectNode line = JSON.createObjectNode()
                 .put("time", Instant.ofEpochMilli(abandoned.timeMs()).toString())
@@ -113,7 +113,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
         return line;
     }
 
-    private static void describe(Write write, ObjectNode line) {
+    private void describe(Write write, ObjectNode line) {
         Party owner = write.getOwner();
         switch (write.getKindCase()) {
             case CHECKOUT -> checkout(write, line);
@@ -143,7 +143,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
         }
     }
 
-    private static void checkout(Write write, ObjectNode line) {
+    private void checkout(Write write, ObjectNode line) {
         Checkout checkout = write.getCheckout();
         Party merchant = Names.merchant(checkout.getMerchant());
         OrderId order = OrderId.newBuilder()
@@ -165,10 +165,8 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
     }
 
     /** Adds its id, and returns its shopper. */
-    private static Party order(Party merchant, OrderId order, ObjectNode line) {
-        Span id = OrderIds.ofSerial(
-                OrderIds.shopperOf(order), order.getSerial().toByteArray(), Span.of(Names.subject(merchant)));
-        line.put("order_id", id.text());
+    private Party order(Party merchant, OrderId order, ObjectNode line) {
+        line.put("order_id", orders.of(merchant, order));
         return Names.shopper(order.getShopper());
     }
 

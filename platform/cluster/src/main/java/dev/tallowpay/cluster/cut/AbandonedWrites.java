@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * Lists, for an operator to reconcile, the writes that the archive has of a group and that going on from its data gives up.
  * It changes nothing in the store. See journal/abandoned-writes.md.
  */
-record AbandonedWrites(Cluster cluster, int group, Consumer<String> report) {
+record AbandonedWrites(Cluster cluster, int group, OrderNames orders, Consumer<String> report) {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -34,7 +34,7 @@ record AbandonedWrites(Cluster cluster, int group, Consumer<String> report) {
                         cluster.view().getIdentity().getCluster())) {
             Path draft = Files.createTempFile(scratch, "list", "");
             var kept = new KeptHistory(cluster);
-            var lines = new AbandonedLines(draft, kept);
+            var lines = new AbandonedLines(draft, kept, orders);
             try (lines) {
                 var log = new AbandonedLog(
                         store, cluster.view(), alias.path("scratch").resolve("group"), lines);

@@ -40,6 +40,7 @@ public final class AcceptedLoss {
     private final Cluster cluster;
     private final Consumer<String> report;
     private final boolean giveUp;
+    private final OrderNames orders;
     private final Stocktaking stocktaking;
 
     /** Exists from the acceptance until the booking. Without it, a difference in the books has no known cause. */
@@ -49,7 +50,8 @@ public final class AcceptedLoss {
      * @param giveUp lost slots do without the copies that cannot be found or read
      * @param report is told what was lost besides money, a sentence at a time
      */
-    public AcceptedLoss(Cluster cluster, boolean giveUp, Consumer<String> report) {
+    public AcceptedLoss(Cluster cluster, boolean giveUp, OrderNames orders, Consumer<String> report) {
+        this.orders = orders;
         this.giveUp = giveUp;
         this.report = report;
         this.stocktaking = new Stocktaking(cluster, report);
@@ -100,7 +102,7 @@ public final class AcceptedLoss {
     }
 
     private boolean catchUp(Groups groups, int group) throws IOException {
-        var catchUp = new GroupCatchUp(cluster, groups, group, giveUp, report);
+        var catchUp = new GroupCatchUp(cluster, groups, group, giveUp, orders, report);
         boolean restarted = cluster.topology().archive().isPresent()
                 && (groups.has(group, GroupCatchUp.HALTED) || groups.says(group, LOST))
                 && catchUp.run();

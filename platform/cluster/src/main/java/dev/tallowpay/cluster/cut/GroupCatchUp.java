@@ -33,9 +33,10 @@ final class GroupCatchUp {
     private final Consumer<String> report;
     private final Map<Slot, TailFinding> findings = new ConcurrentHashMap<>();
 
-    GroupCatchUp(Cluster cluster, Groups groups, int group, boolean giveUp, Consumer<String> report) {
+    GroupCatchUp(
+            Cluster cluster, Groups groups, int group, boolean giveUp, OrderNames orders, Consumer<String> report) {
         consoles = new Consoles(cluster);
-        abandoned = new AbandonedWrites(cluster, group, report);
+        abandoned = new AbandonedWrites(cluster, group, orders, report);
         this.groups = groups;
         this.group = group;
         this.giveUp = giveUp;

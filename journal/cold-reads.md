@@ -80,3 +80,15 @@ A stopping leader refused the writes that were waiting for a fetch, and `Replica
 
 `FetchTest` fetches for each kind of request, empties every file, and requires the same answer. `BlockedDiskTest` blocks all fetches of a real group's leader, and requires
 that checkouts go on, that a flood is refused, and that the leadership leaves. `LookAheadTest` covers followers.
+
+## Pages still held the thread
+
+Fetches took the disk off the applying thread, but a job still answered all its reads before the next job's entries. A page of 100 orders takes milliseconds, and a calm limit lets some 300 come at once.
+That looked like a stall to the checkouts. Now the reads that no write waits for get 4 ms of each job, and the rest go first in the next. They keep their confirmed round, since a new one would cost a round trip between sites for each 4 ms.
+
+| `history-readers`: 4,800 checkouts and 6,400 pages a second, on four cores, one run each | Checkouts finished | Their p99 |
+|---|--:|--:|
+| bc56b39e | 96.2% | 824 ms |
+| With the 4 ms | 100% | 78 ms |
+
+Both served only a few hundred pages a second. An import of 11,000 prices a second that stopped dead cost no checkout on bc56b39e either.

@@ -31,3 +31,24 @@ A refusal that knows its merchant costs 3.2 µs of HTTP work against 4.4 for ser
 
 A queue must shrink once its path is open. Beside a lasting crowd that limit came to bind some 15 s after a stall, and then refused whoever came next: up to a third of the bystanders, in 4 simulated seeds of 7.
 A heavy caller now stops half a second's traffic short of the limit, and no bystander was refused in any of them.
+
+## The crowd took the slots too
+
+We sorted every lost request of `flash-crowd` by caller, merchant and last answer. All runs had two gateways and one shard, on four cores with the generator, and each ran once.
+On bc56b39e the bystanders at other merchants lost their checkouts in one way only: a hiccup of the full machine refused them as `stalled` or `overloaded`, and the crowd had filled the book, so they got no slot.
+
+A crowd whose `unfair` refusals have overflowed the book now takes no slot for a second, whatever it is refused for. `Crowds` decides that, since a closed route refuses before the body names a merchant.
+It costs the crowd the last few seconds of slots, which it could have used after its own end.
+
+| Build; 100% | Offered/s | Others' checkouts | Those at other merchants |
+|---|--:|--:|--:|
+| bc56b39e; 20,000 | 50,000 | 98.3% | 98.9% |
+| bc56b39e; 30,000 | 75,000 | 94.0% | 98.5% |
+| c58ca991; 30,000 | 75,000 | 94.3% | 98.5% |
+| 9894cb13; 20,000, while the machine served a quarter less than in the first row | 50,000 | 96.1% | 98.5% |
+
+**That is no measured gain, and 99% is missed.** The loss has moved. In the third run, three in four of the refused bystanders were given a slot, where none had been. But over a hundred of some 450 were refused `retry_budget` on their return.
+We take it that on a full machine, overdue calls and late reads use up the spare. The book also filled again twice. A likely reason is that verdicts on requests over 150 ms old do not renew the second.
+
+The next thing to try is to let a first attempt that is shed as `unfair` give its send to a booked retry. It is organic and reaches no tier, so the bound has room for that.
+The hot merchant's usual shoppers, who are 5.7% of the others, would still be refused with its crowd.

@@ -16,3 +16,5 @@ have six cores where these have five, so the load was up to a fifth too high. Th
 control was not run.
 
 **Since [the admission controller](../admission-core.md).** One run on 8 cores, with 70,000 a second for 100%: the others finished 95.7%, and 91.6% of their checkouts. 5.7% of those are at the hot merchant. Fairness itself did not change, and the load was lower than above.
+
+**Since a crowd takes no slots.** Bystanders are now booked, but a full machine refuses many on their return. [It is still open](../heavy-callers.md#the-crowd-took-the-slots-too).

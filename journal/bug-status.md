@@ -68,7 +68,7 @@ A model-run review listed these. Rows above are not repeated. "Not tried" means 
 | A late caller stops a group again, after the clock went back past an unknown acceptance | Hang | **Not tried** ([the limit](bugs/core-late-witness-revives-accepted-loss.md)) |
 | A frozen file system under `seats/` holds up the applying thread | Hang | **Not tried.** It is [the price of the watermark](bugs/store-watermark-gaps.md). |
 | A healthy group waits for a dead one | Hang | Its script holds. A group that has lost history [still waits](bugs/ops-accepted-source-swallows-credits.md), so that no credit is lost. |
-| A surge with no fault passes 1.2x; single and double faults in simulation | Promise | Open in part: [the known issues](../docs/known-issues.md#the-five-promises-under-load) have the simulated cases that still fail |
+| A surge with no fault passes 1.2x; single and double faults in simulation | Promise | Open in part: [the known issues](../docs/known-issues.md#overload-control-by-cause) have the simulated cases that still fail |
 | Reads keep failing after a group's long freeze | Promise | [Open](bugs/load-K29-refused-long-after-fault.md) |
 | Goodput never returned after a crash of the store's leaders | Promise | **Not tried** by itself, and no cause is known |
 | A provider's outage loses checkouts on starved cores; 429s with no fault | Promise | [One cause fixed](bugs/sign-in-refusal-has-no-ticket.md). The two runs stay unexplained. |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -11,8 +12,8 @@ import org.junit.jupiter.api.Test;
  * {@code -Dsim.first=SEED -Dsim.seeds=N} plays other days, and {@code -Dsim.trace=true} prints each.
  */
 class HealthyDaysTest {
-    private static final long FIRST = Long.getLong("sim.first", 2);
-    private static final long COUNT = Long.getLong("sim.seeds", 26);
+    private static final long FIRST = Long.getLong("sim.first", 1);
+    private static final long COUNT = Long.getLong("sim.seeds", 30);
 
     @Test
     void noDatedCheckoutIsLost() {
@@ -23,6 +24,22 @@ class HealthyDaysTest {
                 .toList();
 
         assertThat(failures).isEmpty();
+    }
+
+    /** Expected to fail: see journal/healthy-days.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aQueueThatWrongClocksBeganStillPassesTheBound() {
+        assertThat(play(Day.of(48)).broken()).as("this known issue seems cured").isEqualTo("behind ");
+    }
+
+    /** Expected to fail: see journal/healthy-days.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void pollsOnATimerStillCostLightPaymentsSomeDatedCheckouts() {
+        assertThat(play(Day.of(710194)).lostDatedCheckouts())
+                .as("this known issue seems cured")
+                .isPositive();
     }
 
     @Test

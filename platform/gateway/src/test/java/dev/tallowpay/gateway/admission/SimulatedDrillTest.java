@@ -84,6 +84,15 @@ class SimulatedDrillTest {
         assertThat(drill.run().broken()).as("this known issue seems cured").isEqualTo("gateway ");
     }
 
+    /** Expected to fail: see journal/healthy-days.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aStallJustAfterADelayStillPassesTheBound() {
+        var drill = new SimulatedDrill(DesignComparison.storm(720002), CatchUp.PACED, 720002).dated(Dating.ALL);
+
+        assertThat(drill.run().broken()).as("this known issue seems cured").isEqualTo("behind ");
+    }
+
     private static String brokenIn(long storm) {
         var drill = new SimulatedDrill(DesignComparison.storm(storm), CatchUp.PACED, storm);
         return drill.run().broken();

@@ -9,4 +9,4 @@ Adopting unknown nodes from /proc was the other way, but every reader of pid fil
 
 **Test.** `SetupTest.aProcessThatCouldNotBeRecordedNeverBecomesANode`. **Cost.** One more `exec` for each launch.
 
-**Since [the control group](../control-group.md),** the agent launches the nodes that `apply` adds, so the script kills only `up`.
+**Since [the control group](../control-group.md),** the agent launches the nodes that `apply` adds, so for those the script kills the agent.

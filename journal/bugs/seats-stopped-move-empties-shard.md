@@ -10,6 +10,6 @@ and a shard begins only with that permit. So every host refuses the edit, and a 
 Edits with no launch in between are counted together: two `init`s of one move each got past the old check as well.
 
 **Tests.** `SetupTest.aHostWithoutDataRefusesWhatAHostWithDataWould` and `movesThatHaveNotRunCountTogetherAndCanBeTakenBack`.
-The script could not pass as it was found: after the refusal that it expects, nothing runs, and it counted unreadable keys as lost. It now takes the edit back after a refusal on every host, and then wants all 20 keys.
+The script could not pass as it was found: after the refusal that it expects, nothing runs, and it counted unreadable keys as lost. It now takes the edit back once `up` has [failed on every host](../eased-tests.md#five-scripts-that-were-ported-just-before-bc56b39e), and then wants all 20 keys.
 
 **Cost and limits.** None at run time. A launch, not a finished rebuild, ends the counting: a second move after an `up` that was cut short leaves two empty replicas, and the shard waits until the edit is taken back.

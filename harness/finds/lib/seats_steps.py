@@ -143,6 +143,15 @@ class Site:
         known = lambda folder: "agent" in nodes(folder)
         self.must([("up", "--dir", f, "--host", h) for h, f in self.at.items() if known(f)], expect)
 
+    def check_keys(self):
+        shop, paid = Shop(self.at["a"]), list(self.paid)
+        with ThreadPoolExecutor(4) as pool:
+            replies = pool.map(
+                lambda i: shop.settle("GET", f"/v1/keys/k{i}", f"shopper:s{i}")[1], paid
+            )
+        lost = [reply for reply in replies if reply.get("state") != "applied"]
+        expect(not lost, f"{len(lost)} of {len(paid)} paid keys are not applied: {lost[:3]}")
+
     def check(self):
         """The topology's nodes run, each once and on its hosts, and nothing that was paid is lost."""
         self.stop_paying()
@@ -156,13 +165,8 @@ class Site:
         for job in self.must(self.each("apply", "--topology", self.lab.root / "prod.yaml"), expect):
             steps = [line for line in job.text().splitlines() if "No node uses" not in line]
             expect(len(steps) == 1, "'apply' finds more to do:\n" + job.text())
+        self.check_keys()
         shop = Shop(self.at["a"])
-        with ThreadPoolExecutor(4) as pool:
-            replies = pool.map(
-                lambda i: shop.settle("GET", f"/v1/keys/k{i}", f"shopper:s{i}")[1], self.paid
-            )
-        lost = [reply for reply in replies if reply.get("state") != "applied"]
-        expect(not lost, f"{len(lost)} of {len(self.paid)} paid keys are not applied: {lost[:3]}")
         shop.settle("PUT", "/v1/products/a", "merchant:m1", {"price": PRICE}, "price")
         expect(shop.pay(0, "last")[0] == 201, "the cluster takes no checkout")
         self.must([("books", "--dir", self.at["a"])], expect)

@@ -35,6 +35,26 @@ Commits 592499c8, 4cdac405 and 58941ee4 changed them. A model that had written n
 | `seats-commands-killed-at-each-step` | **It was looser.** The added `apply` is right, since `replace --host` [leaves the dead host in the topology](../docs/changing-shape.md#a-lost-replica-or-machine). But it came before `down` and `up`, and would have mended what the kills had left. Now the cluster must first restart and answer every paid key without it. Only `replace-host`, the case that this touches, was run. |
 | `shape-K36-growth-out-of-memory` | The script is as strict as it was: only a line that it waits for changed, and it still asks for 3.6 million keys and 40 MiB. The product now gives a store 96 MiB at least. So the run with 1.5 million keys had a sixth of the keys for each MiB, and shows nothing. **Open:** it has not been run at 3.6 million, nor at the 8.6 million (`--keys`) that would match the first pressure. `WriteBufferTest` holds the cause. |
 
+## Tests that changed in 0.5.1
+
+A second reader, who wrote none of these changes, read each change to a test, simulation or scenario since bc56b39e. Those not listed follow a renamed method or a new format, or only add cases.
+
+| Change | Verdict |
+|---|---|
+| `flash-crowd` left the hot merchant out of its limit on the others' checkouts | **Eased, and restored.** Both limits now stand. |
+| The move simulation ran only in the newest format | **Narrowed, and restored.** Its six seeds run in formats 4, 5 and 6, and pass. |
+| `ProtocolTest` and `OverHttp2Test` took the end of a caller's input for its cancellation | **Eased, and restored.** |
+| `DipTest`'s surges are dated, and `RollTest` is deleted | **Weaker, because the product is.** They went with [the roll call](dated-requests.md#what-was-deleted). Dated surges meet the same limits at the same depths and seed. An undated one over HTTP/2 is no longer served at once after a dip, which is a known issue. |
+| The drills' devices [choose gateways with the client's code](devices-choose-gateways.md) | As strict. No limit changed, and every attempt is counted as it leaves, as before. Dials are not counted, and were not made before. All devices that dial at once share one PING, so only `own_connection` shows what handshakes cost. |
+| Those devices date their calls | They follow the client. Undated callers are left to the foreign populations and to `SimulatedDrill`, whose old cases are still undated. |
+| A generator that is 5 s behind ends its load | As strict. Such a run was already void from 1 s. |
+| `aDeviceThatHasLeftAFrozenGatewayBeginsNoCallThere` freezes whichever gateway is asked first | As strict, with the same times. A device that keeps to one gateway might otherwise never meet the frozen one. |
+| The Raft simulation no longer has to find the planted bug "never asks again" | As strict: `LostFloorTest` must find it. The simulation itself now takes more disks. |
+| `LateFounderTest`, `DoorTest` and `BrowserResendTest` had expected failures | Stricter: they now require the cure. |
+| `MarkTest`, `OldCommandsTest` and `ArchivedTailTest` had expected failures | They assert what they did. Nothing was cured: the cases are now called limits. |
+| Four `seats-` scripts were rewritten | Stricter: each checks what it did, and more. They were read, and not run. |
+| Six scripts of fixed bugs are deleted | Each has a Java test. That of a restore before `accept-loss` checks only the choice of the cut, so the script was run once more on real nodes. It held with either group behind. |
+
 ## Where the documents disagreed
 
 | Topic | Settled |

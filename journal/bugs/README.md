@@ -208,6 +208,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A listing that was cut short restored old data](public-cut-listing-restores-old-data.md)
 - [In S3, the continuous backup slowed down as the cluster aged](public-old-marks-slow-every-upload.md)
 - [One broken download ended a whole restore](public-one-reset-ends-restore.md)
+- [A restore from S3 fetched a group's log one object at a time](public-restore-reads-one-by-one.md)
 - [A leader shipped on behind a damaged object of its archived log](ops-damaged-log-object-goes-unnoticed.md)
 - [`up` hid a loss behind a growth if the archive had moved](ops-moved-archive-hides-lost-history.md)
 - [An empty piece in the archive stopped all further bases](public-empty-piece-stops-bases.md)

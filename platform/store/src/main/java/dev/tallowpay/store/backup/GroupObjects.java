@@ -88,6 +88,11 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
         return LogChunk.parseFrom(get(log(hourOf(name.untilMs())), name.text()));
     }
 
+    /** Its bytes, unless it has more than these. */
+    Optional<byte[]> readWithin(ChunkName name, int mostBytes) throws IOException {
+        return getWithin(log(hourOf(name.untilMs())), name.text(), mostBytes);
+    }
+
     void deleteHour(long hour) throws IOException {
         for (ChunkName chunk : chunks(hour)) {
             store.delete(path(log(hour), chunk.text()));
@@ -221,8 +226,8 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
                 .toList();
     }
 
-    byte[] readPiece(String name) throws IOException {
-        return get(PIECES, name);
+    Optional<byte[]> readPieceWithin(String name, int mostBytes) throws IOException {
+        return getWithin(PIECES, name, mostBytes);
     }
 
     void deletePiece(String name) throws IOException {
@@ -289,6 +294,18 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
         }
         requireChecksum(folder, name, Sha256.of(bytes));
         return bytes;
+    }
+
+    private Optional<byte[]> getWithin(String folder, String name, int mostBytes) throws IOException {
+        if (mostBytes == Integer.MAX_VALUE) {
+            return Optional.of(get(folder, name));
+        }
+        byte[] bytes = get(folder, name, mostBytes);
+        if (bytes.length == mostBytes) {
+            return Optional.empty();
+        }
+        requireChecksum(folder, name, Sha256.of(bytes));
+        return Optional.of(bytes);
     }
 
     private byte[] get(String folder, String name, int mostBytes) throws IOException {

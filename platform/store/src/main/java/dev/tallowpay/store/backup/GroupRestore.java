@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Makes one group's state at a cut, from a base and the log after it. It only reads the archive. */
@@ -120,18 +121,25 @@ public final class GroupRestore {
         try (SavedState saved = SavedState.open(checkpoint, objects.group(), foundingGroups)) {
             history = saved.historyName();
         }
-        for (Map.Entry<String, ObjectRef> segment :
-                HistoryFiles.detachFromArchive(checkpoint, history).entrySet()) {
-            ObjectRef object = segment.getValue();
-            Files.write(
-                    checkpoint.resolve(segment.getKey()),
-                    objects.readSegment(
-                            object,
-                            0,
-                            (int) object.getBytes(),
-                            bytes -> Arrays.equals(
-                                    Sha256.digest().digest(bytes),
-                                    object.getSha256().toByteArray())));
+        List<Map.Entry<String, ObjectRef>> segments =
+                List.copyOf(HistoryFiles.detachFromArchive(checkpoint, history).entrySet());
+        try (var ahead =
+                new ReadAhead<>(segments.stream().map(Map.Entry::getValue).toList(), this::readWithin)) {
+            for (Map.Entry<String, ObjectRef> segment : segments) {
+                Files.write(checkpoint.resolve(segment.getKey()), ahead.next());
+            }
         }
+    }
+
+    private Optional<byte[]> readWithin(ObjectRef segment, int mostBytes) throws IOException {
+        if (segment.getBytes() > mostBytes) {
+            return Optional.empty();
+        }
+        return Optional.of(objects.readSegment(
+                segment,
+                0,
+                (int) segment.getBytes(),
+                bytes -> Arrays.equals(
+                        Sha256.digest().digest(bytes), segment.getSha256().toByteArray())));
     }
 }

@@ -66,14 +66,34 @@ final class LogReplay implements AutoCloseable {
 
     /** Applies the entries before the first that passes the test. Returns whether there was such an entry. */
     boolean until(List<ChunkName> chunks, Predicate<Batch> stops) throws IOException {
-        for (ChunkName name : chunks) {
-            while (state.appliedIndex() < name.lastIndex()) {
-                if (until(name, readOrReplace(name), stops)) {
-                    return true;
+        List<ChunkName> needed = chunks.stream()
+                .filter(name -> state.appliedIndex() < name.lastIndex())
+                .toList();
+        try (var ahead = new ReadAhead<>(needed, objects::readWithin)) {
+            for (ChunkName name : needed) {
+                Chunk chunk = next(name, ahead);
+                while (state.appliedIndex() < name.lastIndex()) {
+                    if (until(name, chunk.get(), stops)) {
+                        return true;
+                    }
                 }
             }
         }
         return false;
+    }
+
+    private interface Chunk {
+        /** It has the next entry to be applied. */
+        LogChunk get() throws IOException;
+    }
+
+    private Chunk next(ChunkName name, ReadAhead<ChunkName> ahead) throws IOException {
+        try {
+            LogChunk chunk = LogChunk.parseFrom(ahead.next());
+            return () -> chunk;
+        } catch (DamagedArchiveException damage) {
+            return () -> twinOf(name, damage);
+        }
     }
 
     private boolean until(ChunkName name, LogChunk chunk, Predicate<Batch> stops) throws IOException {
@@ -97,19 +117,15 @@ final class LogReplay implements AutoCloseable {
     }
 
     /** A deposed leader and its heir may both have sent the next entry. */
-    private LogChunk readOrReplace(ChunkName name) throws IOException {
-        try {
-            return objects.read(name);
-        } catch (DamagedArchiveException damage) {
-            for (ChunkName other : log.twinsOf(name, state.appliedIndex() + 1)) {
-                try {
-                    return objects.read(other);
-                } catch (DamagedArchiveException e) {
-                    damage.addSuppressed(e);
-                }
+    private LogChunk twinOf(ChunkName name, DamagedArchiveException damage) throws IOException {
+        for (ChunkName other : log.twinsOf(name, state.appliedIndex() + 1)) {
+            try {
+                return objects.read(other);
+            } catch (DamagedArchiveException e) {
+                damage.addSuppressed(e);
             }
-            throw damage;
         }
+        throw damage;
     }
 
     @Override
@@ -131,11 +147,16 @@ final class LogReplay implements AutoCloseable {
     }
 
     private void fetchBase(BaseName base, Path folder) throws IOException {
-        for (BaseCheckpoint.File file : objects.read(base).getFilesList()) {
-            try (OutputStream out =
-                    Files.newOutputStream(folder.resolve(Path.of(file.getName()).getFileName()))) {
-                for (String piece : file.getPiecesList()) {
-                    out.write(objects.readPiece(piece));
+        List<BaseCheckpoint.File> files = objects.read(base).getFilesList();
+        List<String> pieces =
+                files.stream().flatMap(file -> file.getPiecesList().stream()).toList();
+        try (var ahead = new ReadAhead<>(pieces, objects::readPieceWithin)) {
+            for (BaseCheckpoint.File file : files) {
+                try (OutputStream out = Files.newOutputStream(
+                        folder.resolve(Path.of(file.getName()).getFileName()))) {
+                    for (int piece = 0; piece < file.getPiecesCount(); piece++) {
+                        out.write(ahead.next());
+                    }
                 }
             }
         }

@@ -47,6 +47,7 @@ Holding the bound has a price. When half of the plain callers are held for 4 s a
 When long polls or an import stopped, all traffic had fallen by two thirds. Every flow then counted its chance shortfall as missing, and the gaps between 50 checkouts a second were judged by the rate of the polls.
 Now, if any flow is still coming at its usual rate a second into a fall, the fall concerns only flows that fell and in which many callers write. Reads and the writes of a few are taken to have stopped by choice.
 The price is that a cut of only such undated callers gets no ceiling.
+The first version timed that second by single ticks. It passed in simulation, and on real processes 1,775 of a sale's 4,500 checkouts were still refused: the polls that were left came in bunches, and each began the second anew. With the smoothed rate, none was.
 
 An ended import also kept its usual rate, which added to the room for greetings. That was the 1.4x after a crash of all gateways.
 
@@ -74,6 +75,7 @@ After t seconds it is then at least 4u - kM/t, and a gateway may send 1.2 times 
 
 `MissingRequests.leastOrganic` is that floor. With k = 1 it broke the bound after real cuts of 10 and 25 s in simulation, to 1.75x, because a request's late copy and its retry both look new until one is refused. With 1.5 and 2 it held, and we use 2.
 It applies only once TCP's bunches are over.
+Behind nginx, one run on busy cores lost 33,404 of that sale, where bc56b39e lost 39,268. That is 1.2 times the least for k = 2, and 2.1 times that for k = 1. With UUIDv7 keys, none was refused.
 
 A fall of callers without `Attempt` that lasts over 30 s is now the new usual, unless a gateway is away. It used to keep the ceiling for 90 s. The price is that undated retries after a cut of 30 to 60 s are held only by the concurrency limits. Dated ones still bring the old rate back.
 The same rule for marked callers failed `AmplificationTest.holdsInAFaultOfAMinute` at 62x, so theirs is as it was.
@@ -81,3 +83,4 @@ The same rule for marked callers failed `AmplificationTest.holdsInAFaultOfAMinut
 ## What was deleted
 
 [The roll call](roll-call.md) told a dip from a cut only for direct HTTP/2 callers, who are nearly all our own clients and now date their calls.
+Admission still grew, by about 500 lines and a dozen constants. The other guesses stay, since undated callers need them.

@@ -130,6 +130,23 @@ class DipTest {
         assertThat(callers).allMatch(caller -> caller.servedFirstTime() && caller.waitedMillis() == 0);
     }
 
+    @Test
+    void norDoTheyIfAFewGoOnInBunches() {
+        Consumer<Caller> poll = PLAIN.andThen(caller -> {
+            caller.kind = 1;
+            caller.keyed = false;
+        });
+        server.traffic(60, 0, 20_000, PLAIN);
+        server.traffic(550, 0, 10_000, poll);
+        for (int from = 10_700; from < 20_000; from += 800) {
+            server.traffic(2000, from, from + 25, poll);
+        }
+        server.runUntil(16_000);
+
+        assertThat(server.controller.status(0).ceiling()).isFalse();
+        assertThat(server.controller.status(1).ceiling()).isFalse();
+    }
+
     /** The surge may be the retries, or TCP's late copies, of callers who were cut off. */
     @ParameterizedTest
     @CsvSource({"true,10000,false", "false,10000,false", "false,10700,false", "false,10100,true"})

@@ -33,11 +33,16 @@ class HealthyDaysTest {
         assertThat(play(Day.of(48)).broken()).as("this known issue seems cured").isEqualTo("behind ");
     }
 
+    @Test
+    void pollsOnATimerCostNoDatedCheckoutWherePaymentsGoOn() {
+        assertThat(play(Day.of(710194)).lostDatedCheckouts()).isZero();
+    }
+
     /** Expected to fail: see journal/healthy-days.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test
     void pollsOnATimerStillCostLightPaymentsSomeDatedCheckouts() {
-        assertThat(play(Day.of(710194)).lostDatedCheckouts())
+        assertThat(play(Day.of(710123)).lostDatedCheckouts())
                 .as("this known issue seems cured")
                 .isPositive();
     }

@@ -120,6 +120,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The converter](converter.md): each replica converts at one entry of its log.
 - [Continuous backup](continuous-backup.md): logs in the archive, cut by time.
 - [Damaged objects of the continuous backup](damaged-backup-objects.md): a slow scrub, twins and new bases.
+- [Logged views](logged-views.md): cuts that outlast an election, and what remains of timelines.
 - [The store's CPU after format 4](store-cpu.md): what format 4 added, and what was won back.
 - [A group with 150 million checkouts](large-store.md): its restart, rebuild and cold reads.
 - [Format 5, and waiting for reserved units](format-5.md)

@@ -21,7 +21,7 @@ What is given up: a dead group stops all cuts, since nothing shows that its log 
 
 The restored control group must not know of a move or a removal that the data lacks, nor lack a group that the data has given slots to. Dating views by a wall clock would make that rest on clocks.
 A field in each log entry would work, at the price of a format change. In its place a leader notes its log's last index when a view arrives, and ends a chunk there. A cut needs all groups' views to agree on the groups and their stages, and takes the oldest.
-Entries that another leader proposed have no view, so no cut ends among them.
+Entries that another leader proposed have no view, so no cut ends among them. That was [mended later](logged-views.md).
 
 ## Bases
 

@@ -159,7 +159,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - R5 A restore revives no retired token key. Earlier it took the newest, or exited in doubt; now a backup holds none. [backup]
 - R6 `books` fails on wrong sums, overdrafts and disagreeing shards. `accept-loss` balances them, recounts stock, and can be repeated. It first lists, durably, every archived write that it gives up. [backup], [money]
 - R7 Data and backups of formats 1 to 3 open with every answer unchanged, and stay until their conversion is durable. Earlier, 0.4.0 upgraded node by node. [converting], [CHANGELOG]
-- R8 The archive alone restores any time within `keep_days`, but for the last seconds: every write dated up to the cut, and none later. A wrong or missing object is an error, and so is a listing that cannot be finished. Throttling or a broken download is ridden out. The leader finds one that the latest time needs, and sends a base that does without it. The lag outlasts elections and restarts. [continuous-backup]
+- R8 The archive alone restores any time within `keep_days`, but for the last seconds: every write dated up to the cut, and none later. A wrong or missing object is an error, and so is a listing that cannot be finished. Throttling or a broken download is ridden out. The leader finds one that the latest time needs, and sends a base that does without it. The lag outlasts elections and restarts, and an election in an outage of the archive costs no cuts. [continuous-backup]
 - R9 Later upgrades go host by host, and can be taken back until the last node. [operations]
 
 ## Harness

@@ -358,7 +358,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [`recover` could not be repeated once it had handed out its charter](ops-recover-cannot-be-repeated.md)
 - [A killed `replace --host` could not be repeated](replace-host-forgets-its-host-when-killed.md)
 - [A control group that had gone back across a growth did not notice](ops-control-disk-back-across-growth.md)
-- [Open: an election during an outage of the archive leaves no cut before it](ops-election-in-outage-leaves-no-cuts.md)
+- [An election during an outage of the archive left no cut before it](ops-election-in-outage-leaves-no-cuts.md)
 - [A growth hung after an earlier one was given up](ops-growth-hangs-after-giving-one-up.md)
 
 ## The gateway and admission

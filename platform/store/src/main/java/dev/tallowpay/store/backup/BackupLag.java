@@ -11,14 +11,16 @@ import java.time.Duration;
 import java.time.InstantSource;
 
 /**
- * The time since the archive could last restore a group. The leader measures it, and its followers copy that, so it outlasts an
- * election. While it is unusually long, a file says when it began, so it also outlasts a restart of all. Any thread may use it.
+ * The time since the archive could last restore a group, and the entries that it lacks. The leader measures both, and its followers
+ * copy them, so they outlast an election. While the time is unusually long, a file says when it began, so it also outlasts a restart
+ * of all. Any thread may use it.
  */
 public final class BackupLag {
     private final Path file;
     private final Clock clock;
     private final InstantSource wallClock;
     private volatile long beganNanos;
+    private volatile long shippedIndex;
 
     /** What the file says, or 0. For the thread that saves. */
     private long savedMs;
@@ -39,6 +41,15 @@ public final class BackupLag {
     /** It grows from there. */
     public void set(Duration lag) {
         beganNanos = clock.nanos() - lag.toNanos();
+    }
+
+    /** The entries before this one need not be kept for the backup. */
+    public long shippedIndex() {
+        return shippedIndex;
+    }
+
+    public void setShippedIndex(long index) {
+        shippedIndex = index;
     }
 
     /** Writes only when a long lag begins, ends or is corrected. Call it from one thread. */

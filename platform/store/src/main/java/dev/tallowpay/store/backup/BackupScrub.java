@@ -36,7 +36,7 @@ record BackupScrub(GroupObjects objects, LogShipper shipper, Pause pause, Consum
                 shipper.shipTwinOf(chunk);
             }
             if (views.add(chunk.view()) && !passes(base, chunk.fromMs(), () -> objects.verifyView(chunk.view()))) {
-                shipper.shipViewOf(chunk);
+                shipper.shipPresentView();
             }
         }
         if (passes(base, base.timeMs(), () -> objects.verify(base))) {

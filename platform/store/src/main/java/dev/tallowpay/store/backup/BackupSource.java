@@ -5,19 +5,11 @@ import dev.tallowpay.raft.wire.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 
 /** A replica, as its continuous backup sees it. Any thread may ask, and may have to wait. */
 public interface BackupSource {
     /** An applied entry, and the group's time at it. */
     record Point(long index, long timeMs) {}
-
-    /**
-     * Committed entries.
-     *
-     * @param view the one that this replica had while it proposed them, if it did and trusted its history
-     */
-    record Stretch(List<Entry> entries, Optional<ClusterState> view) {}
 
     /** Even with a history that is in doubt. */
     boolean leads();
@@ -34,13 +26,16 @@ public interface BackupSource {
     /** The newest that it has. */
     ClusterState view();
 
+    /** Has the leader {@linkplain LoggedViews log its view} before it proposes anything else. */
+    void logViewAgain() throws InterruptedException;
+
     Point applied() throws IOException;
 
     /** Returns once an entry of at least this time is applied. */
     void tick(long leastMs) throws IOException, InterruptedException;
 
-    /** Some of these; none if the log no longer has the first. */
-    Stretch read(long from, long to) throws InterruptedException;
+    /** Some of these, if they are committed; none if the log no longer has the first. */
+    List<Entry> read(long from, long to) throws InterruptedException;
 
     /** The entries before this one need not be kept for the backup. */
     void shipped(long index);

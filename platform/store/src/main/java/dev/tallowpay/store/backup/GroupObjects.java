@@ -1,7 +1,7 @@
 package dev.tallowpay.store.backup;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.archive.ObjectStore;
-import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.store.api.v4.BaseCheckpoint;
@@ -166,6 +166,10 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
         return isWhole(PIECES, name);
     }
 
+    boolean hasWholeView(String name) throws IOException {
+        return isWhole(VIEWS, name);
+    }
+
     private boolean isWhole(String folder, String name) throws IOException {
         try {
             verify(folder, name);
@@ -234,9 +238,9 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
         store.delete(path(PIECES, name));
     }
 
-    /** It leaves out the keys. Returns its name. */
-    String addView(ClusterState view) throws IOException {
-        byte[] bytes = Keys.without(view).toBuilder().clearMarks().build().toByteArray();
+    /** Returns its name. */
+    String addView(ByteString view) throws IOException {
+        byte[] bytes = view.toByteArray();
         String name = Sha256.of(bytes);
         put(VIEWS, name, bytes);
         return name;

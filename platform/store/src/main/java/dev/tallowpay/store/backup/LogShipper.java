@@ -1,12 +1,12 @@
 package dev.tallowpay.store.backup;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.store.api.v4.LogChunk;
 import dev.tallowpay.store.backup.BackupSource.Point;
-import dev.tallowpay.store.backup.BackupSource.Stretch;
 import dev.tallowpay.store.replica.Entries;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -33,8 +33,12 @@ final class LogShipper {
     private volatile End end;
     private Optional<ChunkName> lastChunk = Optional.empty();
     private long addedHour = -1;
-    private Optional<ClusterState> addedView = Optional.empty();
-    private String addedViewName = ChunkName.NO_VIEW;
+
+    /** Of the last entry that was shipped; 0 before a timeline's first. */
+    private long endTerm;
+
+    /** The name of the view that holds after that entry. */
+    private String endView = ChunkName.NO_VIEW;
 
     /** It goes on where the archive ends, if the log has that entry. Otherwise it begins a timeline, which needs a base. */
     LogShipper(BackupSource source, GroupObjects objects) throws IOException, InterruptedException {
@@ -61,8 +65,8 @@ final class LogShipper {
         // Or a group could go back unnoticed to before writes that the archive has.
         source.archiveMark();
         while (end.index() < through) {
-            Stretch stretch = gather(through);
-            end = stretch.entries().isEmpty() ? beginTimeline() : upload(stretch);
+            List<Entry> entries = gather(through);
+            end = entries.isEmpty() ? beginTimeline() : upload(entries);
             source.shipped(end.index());
         }
     }
@@ -78,7 +82,7 @@ final class LogShipper {
     void shipTwinOf(ChunkName damaged) throws IOException, InterruptedException {
         List<LogChunk.Item> items = new ArrayList<>();
         for (long next = damaged.firstIndex() - 1; next <= damaged.lastIndex(); ) {
-            List<Entry> entries = source.read(next, damaged.lastIndex()).entries();
+            List<Entry> entries = source.read(next, damaged.lastIndex());
             if (entries.isEmpty()) {
                 return;
             }
@@ -95,13 +99,9 @@ final class LogShipper {
         objects.add(damaged.withSha256(Sha256.of(twin)), twin);
     }
 
-    /** Sends a chunk's view again, if this replica still knows it. For any thread. */
-    void shipViewOf(ChunkName chunk) throws IOException, InterruptedException {
-        Optional<ClusterState> view =
-                source.read(chunk.lastIndex(), chunk.lastIndex()).view();
-        if (view.isPresent()) {
-            objects.addView(view.get());
-        }
+    /** That mends its object, if it is damaged. For any thread. */
+    void shipPresentView() throws IOException {
+        objects.addView(LoggedViews.bytesOf(source.view()));
     }
 
     static String sha256Of(LogChunk.Item entry) {
@@ -110,8 +110,6 @@ final class LogShipper {
 
     private End findEnd() throws IOException, InterruptedException {
         addedHour = -1;
-        addedView = Optional.empty();
-        addedViewName = ChunkName.NO_VIEW;
         ClusterState view = source.view();
         long former = view.getPredecessor().getIdentity().getIncarnation();
         // The hosts that a recovery left behind may still be adding to the timeline from before it.
@@ -138,11 +136,19 @@ final class LogShipper {
             log.requireNoGapBefore(name);
             objects.verify(name);
             LogChunk chunk = objects.read(name);
-            List<Entry> own = source.read(name.lastIndex(), name.lastIndex()).entries();
+            List<Entry> own = source.read(name.lastIndex(), name.lastIndex());
             if (own.isEmpty()
                     || !itemOf(own.getFirst()).equals(chunk.getEntriesList().getLast())) {
                 return Optional.empty();
             }
+            boolean viewHolds = chunk.getViewWasLogged()
+                    && !name.view().equals(ChunkName.NO_VIEW)
+                    && objects.hasWholeView(name.view());
+            if (!viewHolds) {
+                source.logViewAgain();
+            }
+            endView = viewHolds ? name.view() : ChunkName.NO_VIEW;
+            endTerm = own.getFirst().getTerm();
             lastChunk = Optional.of(name);
             return Optional.of(endOf(name, chunk));
         } catch (DamagedArchiveException e) {
@@ -157,46 +163,51 @@ final class LogShipper {
         // The last entry may be from long ago, even from the cluster of which this one is a restore.
         source.tick(0);
         Point start = source.applied();
+        source.logViewAgain();
+        endTerm = 0;
         lastChunk = Optional.empty();
         return new End(HexFormat.of().toHexDigits(new SecureRandom().nextLong()), start.index(), start.timeMs(), "", 0);
     }
 
-    private Stretch gather(long through) throws InterruptedException {
-        Stretch first = source.read(end.index() + 1, through);
-        List<Entry> entries = new ArrayList<>(first.entries());
-        long bytes = bytesOf(first);
-        while (!entries.isEmpty() && bytes < CHUNK_BYTES && end.index() + entries.size() < through) {
-            Stretch next = source.read(end.index() + entries.size() + 1, through);
-            if (next.entries().isEmpty() || !next.view().equals(first.view())) {
+    /** The next entries that have one view. */
+    private List<Entry> gather(long through) throws InterruptedException {
+        List<Entry> entries = new ArrayList<>();
+        for (long bytes = 0; bytes < CHUNK_BYTES && end.index() + entries.size() < through; ) {
+            List<Entry> next = source.read(end.index() + entries.size() + 1, through);
+            if (next.isEmpty()) {
                 break;
             }
-            entries.addAll(next.entries());
+            for (Entry entry : next) {
+                if (!entries.isEmpty()
+                        && LoggedViews.changeAt(entry, entries.getLast().getTerm())
+                                .isPresent()) {
+                    return entries;
+                }
+                entries.add(entry);
+            }
             bytes += bytesOf(next);
         }
-        return new Stretch(entries, first.view());
+        return entries;
     }
 
-    private End upload(Stretch stretch) throws IOException {
+    private End upload(List<Entry> entries) throws IOException {
         LogChunk chunk = LogChunk.newBuilder()
                 .setFirstIndex(end.index() + 1)
                 .setPreviousSha256(end.entrySha256())
-                .setLogBytes(end.logBytes() + bytesOf(stretch))
-                .addAllEntries(
-                        stretch.entries().stream().map(LogShipper::itemOf).toList())
+                .setLogBytes(end.logBytes() + bytesOf(entries))
+                .setViewWasLogged(true)
+                .addAllEntries(entries.stream().map(LogShipper::itemOf).toList())
                 .build();
         long untilMs = end.timeMs();
-        for (Entry entry : stretch.entries()) {
+        for (Entry entry : entries) {
             untilMs = Entries.timeAfter(untilMs, Fence.open(entry.getPayload()));
         }
         if (GroupObjects.hourOf(untilMs) != addedHour) {
             objects.addHour(GroupObjects.hourOf(untilMs));
             addedHour = GroupObjects.hourOf(untilMs);
         }
-        if (!stretch.view().equals(addedView)) {
-            addedViewName =
-                    stretch.view().isPresent() ? objects.addView(stretch.view().get()) : ChunkName.NO_VIEW;
-            addedView = stretch.view();
-        }
+        ByteString change = LoggedViews.changeAt(entries.getFirst(), endTerm).orElse(null);
+        String view = change == null ? endView : change.isEmpty() ? ChunkName.NO_VIEW : objects.addView(change);
         byte[] bytes = chunk.toByteArray();
         var name = new ChunkName(
                 end.timeMs(),
@@ -204,12 +215,14 @@ final class LogShipper {
                 chunk.getFirstIndex(),
                 end.index() + chunk.getEntriesCount(),
                 end.timeline(),
-                addedViewName,
+                view,
                 Sha256.of(bytes));
         objects.add(name, bytes);
         if (lastChunk.isPresent()) {
             objects.require(lastChunk.get());
         }
+        endView = view;
+        endTerm = entries.getLast().getTerm();
         lastChunk = Optional.of(name);
         return endOf(name, chunk);
     }
@@ -230,9 +243,7 @@ final class LogShipper {
                 .build();
     }
 
-    private static long bytesOf(Stretch stretch) {
-        return stretch.entries().stream()
-                .mapToLong(entry -> entry.getPayload().size())
-                .sum();
+    private static long bytesOf(List<Entry> entries) {
+        return entries.stream().mapToLong(entry -> entry.getPayload().size()).sum();
     }
 }

@@ -192,6 +192,8 @@ final class ReplicaParts {
                 () -> intake.open() && probation.trusted(),
                 markArchive,
                 watermark,
+                new ViewLog(group, raft, intake, gate),
+                backupLag,
                 turns::post);
         backup = new ContinuousBackup(shipped, archive, folder, backupLag, node.metrics());
         archiver = new Archiver(archive, archiving, backup::seesLeadersLog, folder.dir(), node.metrics());

@@ -1,26 +1,20 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.wire.ClusterState;
-import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.store.archive.MarkArchive;
+import dev.tallowpay.store.backup.BackupLag;
 import dev.tallowpay.store.backup.BackupSource;
 import dev.tallowpay.store.backup.BackupSource.Point;
-import dev.tallowpay.store.backup.BackupSource.Stretch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
@@ -28,8 +22,6 @@ import java.util.function.BooleanSupplier;
 final class ShippedReplica implements BackupSource {
     /** Of the log, in one turn of the loop. */
     private static final int READ_BYTES = 256 << 10;
-    /** While the archive is away. The entries of older ones are still shipped, but no cut ends among them. */
-    private static final int MOST_VIEWS = 64;
 
     private final GroupView group;
     private final Raft raft;
@@ -40,12 +32,11 @@ final class ShippedReplica implements BackupSource {
     private final MarkArchive marks;
     private final Watermark watermark;
     private final Executor loop;
-    /** Those of this term, by the log's last index when each came. For the loop. */
-    private final NavigableMap<Long, ClusterState> views = new TreeMap<>();
+    private final ViewLog views;
+    private final BackupLag lag;
 
     private volatile boolean leads;
     private volatile long leadingTerm;
-    private volatile long shipped;
 
     /** @param trusted whether it leads, and its history is known to be whole */
     ShippedReplica(
@@ -57,7 +48,11 @@ final class ShippedReplica implements BackupSource {
             BooleanSupplier trusted,
             MarkArchive marks,
             Watermark watermark,
+            ViewLog views,
+            BackupLag lag,
             Executor loop) {
+        this.views = views;
+        this.lag = lag;
         this.marks = marks;
         this.watermark = watermark;
         this.group = group;
@@ -72,31 +67,22 @@ final class ShippedReplica implements BackupSource {
     /** On the loop. */
     void checkLead() {
         leads = raft.state() == Raft.State.LEADER;
-        long term = group.archive().isPresent() && trusted.getAsBoolean() ? raft.term() : 0;
-        if (term != leadingTerm) {
-            views.clear();
-            leadingTerm = term;
-        }
-        noteView();
+        leadingTerm = group.archive().isPresent() && trusted.getAsBoolean() ? raft.term() : 0;
+        views.update(leadingTerm != 0);
     }
 
-    /** On the loop, before entries are proposed. */
+    /** On the loop, before entries are proposed. A new leader's first command must not wait for a tick to get its view. */
     void noteView() {
-        ClusterState view = group.view();
-        if (leadingTerm != 0
-                && (views.isEmpty()
-                        ? hasBegun(view)
-                        : views.lastEntry().getValue().getVersion() != view.getVersion())) {
-            views.put(log.last().index(), view);
-            if (views.size() > MOST_VIEWS) {
-                views.pollFirstEntry();
-            }
+        if (leadingTerm == 0) {
+            checkLead();
+        } else {
+            views.update(true);
         }
     }
 
-    /** The log after this index is yet to be shipped, or shows where shipping left off. */
+    /** The log after this index is yet to be shipped, or shows where shipping left off. A follower may have to ship it. */
     long neededAfter() {
-        return leadingTerm == 0 ? Long.MAX_VALUE : shipped - 1;
+        return group.archive().isEmpty() ? Long.MAX_VALUE : lag.shippedIndex() - 1;
     }
 
     @Override
@@ -138,6 +124,16 @@ final class ShippedReplica implements BackupSource {
     }
 
     @Override
+    public void logViewAgain() throws InterruptedException {
+        CountDownLatch noted = new CountDownLatch(1);
+        loop.execute(() -> {
+            views.repeat();
+            noted.countDown();
+        });
+        noted.await();
+    }
+
+    @Override
     public Point applied() throws IOException {
         return applier.ask(state -> new Point(state.appliedIndex(), state.timeMs()));
     }
@@ -148,15 +144,15 @@ final class ShippedReplica implements BackupSource {
     }
 
     @Override
-    public Stretch read(long from, long to) throws InterruptedException {
-        BlockingQueue<Stretch> read = new ArrayBlockingQueue<>(1);
+    public List<Entry> read(long from, long to) throws InterruptedException {
+        BlockingQueue<List<Entry>> read = new ArrayBlockingQueue<>(1);
         loop.execute(() -> read.add(readOnLoop(from, to)));
         return read.take();
     }
 
     @Override
     public void shipped(long index) {
-        shipped = index;
+        lag.setShippedIndex(index);
     }
 
     @Override
@@ -164,19 +160,7 @@ final class ShippedReplica implements BackupSource {
         return new Checkpoints(applier).inBackground(folder);
     }
 
-    private Stretch readOnLoop(long from, long to) {
-        checkLead();
-        long last = Math.min(Math.min(to, raft.commitIndex()), Objects.requireNonNullElse(views.ceilingKey(from), to));
-        List<Entry> entries = from > log.base().index() ? log.read(from, last, READ_BYTES) : List.of();
-        return new Stretch(entries, Optional.ofNullable(views.lowerEntry(from)).map(Map.Entry::getValue));
-    }
-
-    /** A restore leaves out the groups that are being founded, so none of them may have a slot. */
-    private static boolean hasBegun(ClusterState view) {
-        Cluster cluster = new Cluster(view);
-        return view.getSlotsList().stream()
-                .allMatch(range -> cluster.group(range.getGroup())
-                        .filter(holder -> holder.getStage() != Group.Stage.FOUNDING)
-                        .isPresent());
+    private List<Entry> readOnLoop(long from, long to) {
+        return from > log.base().index() ? log.read(from, Math.min(to, raft.commitIndex()), READ_BYTES) : List.of();
     }
 }

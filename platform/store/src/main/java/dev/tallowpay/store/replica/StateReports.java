@@ -40,6 +40,7 @@ final class StateReports {
                 .setStateReport(own.toBuilder()
                         .setClockMs(System.currentTimeMillis())
                         .setBackupLagMs(backupLag.get().toMillis())
+                        .setShippedIndex(backupLag.shippedIndex())
                         .build()
                         .toByteString())
                 .build());
@@ -51,6 +52,7 @@ final class StateReports {
         groupClock.hear(from, said.getClockMs());
         if (raft.following().equals(OptionalInt.of(from))) {
             backupLag.set(Duration.ofMillis(said.getBackupLagMs()));
+            backupLag.setShippedIndex(said.hasShippedIndex() ? said.getShippedIndex() : raft.commitIndex());
         }
     }
 

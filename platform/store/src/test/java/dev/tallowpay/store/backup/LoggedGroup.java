@@ -15,7 +15,6 @@ import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.archive.SegmentArchive;
 import dev.tallowpay.store.backup.BackupSource.Point;
-import dev.tallowpay.store.backup.BackupSource.Stretch;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.Seat;
 import dev.tallowpay.store.history.History;
@@ -54,9 +53,10 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     private final DataFolder folder;
     private final StateMachine state;
     private final LongSupplier clock;
-    private final List<Stretch> log = new ArrayList<>();
+    private final List<Entry> log = new ArrayList<>();
     private long term;
     private long droppedThrough;
+    private Optional<ClusterState> loggedView = Optional.empty();
 
     LoggedGroup(Path dir, int number, LongSupplier clock) throws IOException {
         this.clock = clock;
@@ -76,6 +76,7 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
 
     void elect() throws IOException {
         append(Batch.newBuilder().setNonce(++term).build());
+        logViewAgain();
     }
 
     void raiseTokenFloor(int version) throws IOException {
@@ -91,8 +92,8 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     }
 
     void catchUpWith(LoggedGroup leader) throws IOException {
-        for (Stretch next : leader.log.subList(log.size(), leader.log.size())) {
-            append(Batch.parseFrom(next.entries().getFirst().getPayload()));
+        for (Entry next : leader.log.subList(log.size(), leader.log.size())) {
+            append(Batch.parseFrom(next.getPayload()));
         }
     }
 
@@ -131,8 +132,12 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
         if (!request.hasCommand()) {
             return Answer.parseFrom(state.read(request.toByteArray(), 0));
         }
-        return Answer.parseFrom(append(Batch.newBuilder()
-                        .setFormat(4)
+        Batch.Builder batch = Batch.newBuilder();
+        if (!view.equals(loggedView)) {
+            batch.setView(view.map(LoggedViews::bytesOf).orElse(LoggedViews.NONE));
+            loggedView = view;
+        }
+        return Answer.parseFrom(append(batch.setFormat(4)
                         .setTimeMs(clock.getAsLong())
                         .addCommands(request.toByteString())
                         .setLogTimeMicros(1_000 * logTimeMs)
@@ -180,6 +185,11 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     }
 
     @Override
+    public void logViewAgain() {
+        loggedView = Optional.empty();
+    }
+
+    @Override
     public Point applied() {
         return new Point(state.appliedIndex(), state.timeMs());
     }
@@ -190,8 +200,8 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     }
 
     @Override
-    public Stretch read(long from, long to) {
-        return from > droppedThrough && from <= log.size() ? log.get((int) from - 1) : new Stretch(List.of(), view);
+    public List<Entry> read(long from, long to) {
+        return from > droppedThrough && from <= log.size() ? List.of(log.get((int) from - 1)) : List.of();
     }
 
     @Override
@@ -219,7 +229,7 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
                 .setTerm(term)
                 .setPayload(batch.toByteString())
                 .build();
-        log.add(new Stretch(List.of(entry), view));
+        log.add(entry);
         List<byte[]> answers = Entries.apply(state, log.size(), entry, batch, true);
         truth.put(state.timeMs(), contentsOf(state));
         return answers;

@@ -141,6 +141,46 @@ class ShippingTest {
         assertThat(objects(0).bases()).hasSize(1);
     }
 
+    @Test
+    void anEarlierLeadersEntriesAreShippedWithItsViews() throws Exception {
+        shipAll();
+        pay(0);
+        long first = nowMs - 1;
+        groups.forEach(group -> group.view = view(2, 0, 1));
+        nowMs += 2_000;
+        pay(0);
+        long second = nowMs - 1;
+        for (LoggedGroup group : groups) {
+            group.elect();
+            group.view = view(3, 0, 1);
+        }
+        shippers.clear();
+        shipAll();
+
+        assertThat(restore(first)).isEqualTo(first);
+        assertThat(cut(first).view().getVersion()).isEqualTo(1);
+        assertThat(restore(second)).isEqualTo(second);
+        assertThat(cut(second).view().getVersion()).isEqualTo(2);
+    }
+
+    /** Its leader logged no views, so it may have had others since. */
+    @Test
+    void theViewOfAnEarlierReleasesChunkIsNotCarriedOn() throws Exception {
+        shipAll();
+        ChunkName last = new ArchivedLog(objects(0)).last().orElseThrow();
+        byte[] old =
+                objects(0).read(last).toBuilder().clearViewWasLogged().build().toByteArray();
+        Files.delete(filesIn("log").getLast());
+        objects(0).add(last.withSha256(Sha256.of(old)), old);
+        pay(0);
+        long paid = nowMs;
+        shippers.clear();
+        shipAll();
+
+        assertThat(restore(paid - 1)).isEqualTo(last.untilMs() - 1);
+        assertNextPaymentIsRestored();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anArchiveThatGoesBackIsBroughtUpToDate(boolean logIsDropped) throws Exception {

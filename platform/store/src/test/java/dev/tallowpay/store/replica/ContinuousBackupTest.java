@@ -10,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +22,13 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class ContinuousBackupTest {
     private static final String LAG = "tallowpay_store_backup_lag_seconds";
+
+    private record Chunk(Path object, long first, long last, String view) {
+        static Chunk of(Path object) {
+            String[] part = object.toFile().getName().split("-", -1);
+            return new Chunk(object, Long.parseLong(part[2]), Long.parseLong(part[3]), part[5]);
+        }
+    }
 
     @TempDir
     Path folder;
@@ -51,19 +61,71 @@ class ContinuousBackupTest {
     void aLeaderFindsAWrongChunkInTheMiddleOfItsLogAndSendsANewBase() throws IOException {
         try (TestShard shard = new TestShard(folder)) {
             shard.ask(increment("a"));
+            TestReplica leader = shard.steadyLeader();
             shard.archiveIn(share);
             eventually().until(() -> !objectsIn("bases").isEmpty());
-            int before = objectsIn("log").size();
-            eventually().until(() -> objectsIn("log").size() >= before + 3);
+            long afterBase = (long) leader.status("commit");
+            Callable<List<Chunk>> later = () ->
+                    chunks().stream().filter(chunk -> chunk.first() > afterBase).toList();
+            Chunk middle =
+                    eventually().until(later, chunks -> chunks.size() >= 2).getFirst();
+            shard.allowElections();
             shard.replicas().forEach(TestReplica::stop);
             List<Path> bases = objectsIn("bases");
-            Files.writeString(objectsIn("log").get(before + 1), "wrong");
+            Files.writeString(middle.object(), "wrong");
             List.copyOf(shard.replicas()).forEach(shard::restart);
 
             eventually().until(() -> !objectsIn("bases").equals(bases));
             assertThat(shard.replicas())
                     .anyMatch(replica -> replica.gauge("tallowpay_store_backup_damage_found_timestamp_seconds") > 0);
         }
+    }
+
+    @Test
+    void aNewLeaderShipsAllEntriesOfAnOutageWithTheirView() throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            shard.ask(increment("a"));
+            TestReplica first = shard.steadyLeader();
+            shard.archiveIn(share);
+            eventually()
+                    .until(() ->
+                            !objectsIn("bases").isEmpty() && !objectsIn("log").isEmpty());
+            for (TestReplica follower : shard.others(first)) {
+                // So only the backup can keep it from cutting its log.
+                follower.aroundState =
+                        (state, method, call) -> method.equals("durableIndex") ? state.appliedIndex() : call.call();
+            }
+            Path sign = share.resolve("0000000000000001/mounted");
+            eventually()
+                    .until(() -> shard.replicas().stream()
+                            .allMatch(replica ->
+                                    Files.exists(shard.dataDir(replica.self()).resolve("archive"))));
+            Files.delete(sign);
+            long from = (long) first.status("commit");
+            for (int i = 0; i < 400; i++) {
+                shard.ask(increment("k" + i));
+            }
+            long through = (long) first.status("commit");
+            for (TestReplica follower : shard.others(first)) {
+                eventually().until(() -> (long) follower.status("applied") >= through);
+                IntStream.range(0, 3).forEach(_ -> follower.awaitTick());
+            }
+            shard.allowElections();
+            first.stop();
+            shard.ask(increment("b"));
+            Files.createFile(sign);
+
+            eventually().until(() -> chunks().stream().anyMatch(chunk -> chunk.last() > through));
+            List<Chunk> withView =
+                    chunks().stream().filter(chunk -> !chunk.view().equals("0")).toList();
+            assertThat(LongStream.rangeClosed(from + 1, through))
+                    .allMatch(index ->
+                            withView.stream().anyMatch(chunk -> chunk.first() <= index && index <= chunk.last()));
+        }
+    }
+
+    private List<Chunk> chunks() throws IOException {
+        return objectsIn("log").stream().map(Chunk::of).toList();
     }
 
     /** Oldest first. */

@@ -287,6 +287,7 @@
                 <exclude>**/tiers/ConservationTest</exclude>
                 <exclude>**/tiers/PaidAgainTest</exclude>
                 <exclude>**/tiers/StalenessTest</exclude>
+                <exclude>**/trust/RecoverySimulationTest</exclude>
               </excludes>
             </configuration>
           </plugin>

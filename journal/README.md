@@ -124,6 +124,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The store's CPU after format 4](store-cpu.md): what format 4 added, and what was won back.
 - [A group with 150 million checkouts](large-store.md): its restart, rebuild and cold reads.
 - [Format 5, and waiting for reserved units](format-5.md)
+- [The store's changes that need no format](store-quick-wins.md): one that was kept, and two that showed no gain.
+- [The flat store](flat-store.md): a design for format 7, which is not built.
 
 ## Operation
 
@@ -134,6 +136,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A control group](control-group.md): one authority on shape and keys, why not etcd, and what its simulation found.
 - [Putting the control group into service](control-group-into-service.md): adapters, deletions and the migration.
 - [The control group on the links](control-on-the-links.md): its transport, and what heartbeats cost.
+- [A simulator for recovery](recovery-simulator.md): doubt and loss as one state machine, run by seed.
 - [Marks, and the floor of token keys](marks-and-the-token-floor.md): noticing a rollback without waiting for a dead group.
 - [A runbook half as long](short-runbook.md): the counts, in words and in steps.
 - [Containers](containers.md): a pod is a host.

@@ -8,6 +8,7 @@ import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.moves.ShardId;
+import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.StateFolder;
 import dev.tallowpay.store.state.StateMachine;
@@ -171,6 +172,11 @@ public final class ConvertingStateMachine implements StateMachine {
     @Override
     public boolean hasRoom() {
         return either(OldReplica::takesEntries, next::hasRoom);
+    }
+
+    @Override
+    public Agreement agreement() {
+        return either(_ -> Agreement.UNKNOWN, next::agreement);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.tallowpay.store.backup;
 
-import dev.tallowpay.store.replica.ForgottenTerms;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.trust.ForgottenTerms;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;

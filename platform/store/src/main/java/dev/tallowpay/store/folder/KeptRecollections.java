@@ -90,7 +90,7 @@ public final class KeptRecollections {
         try {
             for (Map.Entry<Integer, EntryId> mark : marks.entrySet()) {
                 if (!mark.getValue().equals(saved.get(mark.getKey()))) {
-                    file(mark.getKey()).write(new WatermarkFile.Contents(mark.getValue()));
+                    file(mark.getKey()).write(new PositionFile.Contents(mark.getValue()));
                 }
             }
             saved = marks;

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.raft.log.Disk;
-import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -26,14 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster's identity, the group's number, the {@link Contents}, and a CRC-32C. It is overwritten in place, and synced
  * in the background, so a write costs microseconds and outlasts the process at once. For one thread at a time.
  */
-public final class WatermarkFile implements Closeable {
-    /** The last write that is known, and one that the replica's history lacks. */
-    public record Contents(EntryId latest, Optional<EntryId> missing) {
-        public Contents(EntryId latest) {
-            this(latest, Optional.empty());
-        }
-    }
-
+public final class WatermarkFile implements PositionFile {
     private static final int BYTES = 5 * Long.BYTES + 6 * Integer.BYTES;
 
     /** Format 3 had only the latest write's index and term. */
@@ -57,6 +49,7 @@ public final class WatermarkFile implements Closeable {
     }
 
     /** The origin if nothing has been written for this group. A node's name can pass to another. */
+    @Override
     public Contents read() throws IOException {
         if (Files.notExists(path)) {
             return new Contents(EntryId.ORIGIN);
@@ -76,6 +69,7 @@ public final class WatermarkFile implements Closeable {
                 : new Contents(get(bytes), Optional.of(get(bytes)).filter(write -> write.index() > 0));
     }
 
+    @Override
     public void write(Contents contents) throws IOException {
         boolean first = channel == null;
         if (channel == null) {
@@ -127,6 +121,7 @@ public final class WatermarkFile implements Closeable {
         return (int) crc.getValue();
     }
 
+    @Override
     public void sync(Disk disk) throws IOException {
         if (channel != null) {
             disk.sync(path, channel, BYTES);

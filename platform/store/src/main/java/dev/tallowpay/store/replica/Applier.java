@@ -14,9 +14,11 @@ import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.parity.ParityFiles;
+import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.table.StorageException;
+import dev.tallowpay.store.trust.Watermark;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -75,6 +77,7 @@ final class Applier {
 
     private volatile Progress progress;
     private volatile Map<String, Object> status = Map.of();
+    private volatile Agreement agreement = Agreement.UNKNOWN;
     private volatile GroupStanding standing = GroupStanding.getDefaultInstance();
     private @Nullable Progress standingAsOf;
     private volatile @Nullable Thread worker;
@@ -100,6 +103,10 @@ final class Applier {
         progress = health.torn()
                 ? new Progress(base, 0, 0, base.index(), 0, 0, false, Duration.ZERO)
                 : progressOf(state, true);
+    }
+
+    Agreement agreement() {
+        return agreement;
     }
 
     Map<String, Object> status() {
@@ -270,6 +277,7 @@ final class Applier {
                 unlessTorn(() -> {
                     progress = progressOf(state, state.maintain());
                     status = state.status();
+                    agreement = state.agreement();
                     history = state.history();
                     history.flatMap(History::takeDamage)
                             .filter(_ -> !health.damaged())

@@ -6,6 +6,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Recollections;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.trust.Watermark;
 import java.util.stream.Stream;
 
 /**

@@ -6,32 +6,27 @@ import dev.tallowpay.control.node.StoreReplica;
 import dev.tallowpay.control.state.SlotTable;
 import dev.tallowpay.control.wire.Confirmation;
 import dev.tallowpay.control.wire.LeaderReport;
-import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.control.wire.Move;
 import dev.tallowpay.control.wire.ReplicaReport;
 import dev.tallowpay.raft.Membership;
-import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.GroupStanding;
 import dev.tallowpay.store.backup.ContinuousBackup;
 import dev.tallowpay.store.moves.SlotTables;
+import dev.tallowpay.store.trust.Trust;
+import dev.tallowpay.store.trust.TrustReports;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
 /** What a replica reports to the control group, and takes from it. Use on the loop. */
 final class ControlledReplica implements StoreReplica {
-    private enum Lead {
-        NONE,
-        IN_DOUBT,
-        CONFIRMED
-    }
-
     private final Raft raft;
     private final Peers peers;
     private final Applier applier;
     private final Intake intake;
-    private final Probation probation;
+    private final Trust trust;
+    private final TrustReports reports;
     private final DiskAges ages;
     private final LogRetention retention;
     private final GroupChanges changes;
@@ -39,10 +34,6 @@ final class ControlledReplica implements StoreReplica {
     private final Executor replica;
 
     private Set<Integer> lost = Set.of();
-    private Lead reportedLead = Lead.NONE;
-    private Position reportedWrite = Position.ORIGIN;
-    /** The last report had no new write. */
-    private boolean idle;
     /** What was applied when it first reported the group closed. */
     private long closedBy = Long.MAX_VALUE;
 
@@ -52,7 +43,8 @@ final class ControlledReplica implements StoreReplica {
             Peers peers,
             Applier applier,
             Intake intake,
-            Probation probation,
+            Trust trust,
+            TrustReports reports,
             DiskAges ages,
             LogRetention retention,
             GroupChanges changes,
@@ -62,7 +54,8 @@ final class ControlledReplica implements StoreReplica {
         this.peers = peers;
         this.applier = applier;
         this.intake = intake;
-        this.probation = probation;
+        this.trust = trust;
+        this.reports = reports;
         this.ages = ages;
         this.retention = retention;
         this.changes = changes;
@@ -72,38 +65,18 @@ final class ControlledReplica implements StoreReplica {
 
     @Override
     public boolean hasNews() {
-        // A mark that is late leaves a rollback to the other groups, which may be down.
-        Lead lead = lead();
-        return lead != reportedLead
-                || (lead == Lead.CONFIRMED && idle && !probation.watermark().equals(reportedWrite));
-    }
-
-    private Lead lead() {
-        return !intake.open() ? Lead.NONE : probation.inDoubt() ? Lead.IN_DOUBT : Lead.CONFIRMED;
+        return reports.hasNews();
     }
 
     @Override
     public ReplicaReport report() {
-        reportedLead = lead();
-        idle = probation.watermark().equals(reportedWrite);
-        reportedWrite = probation.watermark();
-
         Applier.Progress progress = applier.progress();
-        ReplicaReport.Builder report = reportOn(raft)
-                .setDiskFailing(retention.diskFailing())
-                .setApplied(toWire(progress.applied()))
-                .setWatermark(toWire(probation.watermark()))
-                .setLogEnd(toWire(probation.logEnd()))
-                .setBelowWatermark(probation.belowWatermark())
-                .setLacksHistory(ages.hasGoneBack() || (intake.open() && probation.lostHistory()));
+        ReplicaReport.Builder report =
+                reportOn(raft).setDiskFailing(retention.diskFailing()).setLacksHistory(ages.hasGoneBack());
         if (intake.open()) {
             report.setLeader(asLeader(progress));
         }
-        return report.build();
-    }
-
-    private static LogPosition.Builder toWire(Position position) {
-        return LogPosition.newBuilder().setIndex(position.index()).setTerm(position.term());
+        return reports.addTo(report, progress.applied()).build();
     }
 
     private LeaderReport.Builder asLeader(Applier.Progress progress) {
@@ -129,7 +102,6 @@ final class ControlledReplica implements StoreReplica {
         if (!membership.joint() && membership.at().index() <= raft.commitIndex()) {
             leader.addAllVoters(membership.voters());
         }
-        probation.addTo(leader, progress.applied());
         return leader;
     }
 
@@ -143,7 +115,7 @@ final class ControlledReplica implements StoreReplica {
 
     @Override
     public void confirm(Confirmation confirmation) {
-        replica.execute(() -> probation.confirm(confirmation));
+        replica.execute(() -> trust.confirm(confirmation));
     }
 
     @Override
@@ -180,7 +152,7 @@ final class ControlledReplica implements StoreReplica {
 
     /** A change could raise the watermark past writes that are lost, and so hide the loss. */
     private void ifTrusted(Runnable change) {
-        if (intake.canAppend() && probation.trusted()) {
+        if (intake.canAppend() && trust.isTrusted()) {
             replica.execute(change);
         }
     }

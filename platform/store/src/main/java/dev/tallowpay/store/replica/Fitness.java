@@ -1,5 +1,7 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.store.trust.Trust;
+
 /** How much a replica would hold up its group as leader, by things other than its own work and its log's disk. */
 record Fitness(
         Applier applier,
@@ -9,7 +11,7 @@ record Fitness(
         Intake intake,
         Delivery delivery,
         Ticker ticker,
-        Probation probation) {
+        Trust trust) {
     private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
     /** Enough to hand over, and little enough to take over from a leader without room. */
@@ -29,7 +31,7 @@ record Fitness(
         if (applier.damaged()
                 || !applier.progress().hasRoom()
                 || reachability.cutOffFromATier()
-                || probation.lacksArchive()) {
+                || trust.lacksArchive()) {
             return WITHOUT_ROOM_NANOS;
         }
         boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode();

@@ -4,6 +4,8 @@ import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.store.backup.ContinuousBackup;
+import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.trust.Trust;
 import java.util.Map;
 import java.util.Optional;
 
@@ -20,7 +22,7 @@ record Readout(
         LogRetention retention,
         Announcer announcer,
         Comparison comparison,
-        Probation probation) {
+        Trust trust) {
     /** Only once the replica has rejoined, has its vote and takes entries is it safe to restart another of its shard. */
     boolean ready() {
         return raft.holdsVote()
@@ -34,7 +36,7 @@ record Readout(
         Map<String, Object> facts = summary().toMap();
         facts.putAll(applier.status());
         comparison.addTo(facts);
-        probation.addTo(facts);
+        addTrust(facts);
         if (backup.lag().compareTo(ContinuousBackup.USUAL_LAG) > 0) {
             facts.put("backup_behind_s", backup.lag().toSeconds());
         }
@@ -42,6 +44,22 @@ record Readout(
             facts.put("old_disk", true);
         }
         return facts;
+    }
+
+    private void addTrust(Map<String, Object> facts) {
+        if (trust.belowWatermark()) {
+            facts.put("below_watermark", true);
+        }
+        if (trust.lacksWatermark()) {
+            facts.putIfAbsent(Agreement.HISTORY_LOST, "this group lacks writes that its replicas had applied");
+        }
+        trust.awaited()
+                .map(witness -> switch (witness) {
+                    case CONTROL_GROUP -> "the control group has confirmed its position";
+                    case ARCHIVE -> "it has read the archive, or 'accept-loss' vouches that no disk is an old copy";
+                    case OTHER_GROUPS -> "a ledger has reached the other groups";
+                })
+                .ifPresent(awaited -> facts.put("awaits_comparison", "it takes no new keys until " + awaited));
     }
 
     ReplicaStatus summary() {

@@ -81,8 +81,7 @@ public final class Replica implements Role {
             if (!parts.callers.heard()) {
                 return;
             }
-            parts.probation.hear(from, message);
-            parts.recallCommitted();
+            parts.trust.hear(from, message);
             parts.raft.receive(from, message);
             if (message.hasAges()) {
                 parts.ages.hear(message.getAges());
@@ -124,7 +123,7 @@ public final class Replica implements Role {
     }
 
     private void advance() {
-        parts.probation.checkLead();
+        parts.trust.checkLead();
         if (parts.intake.deposed()) {
             parts.reads.abandonRounds();
             parts.watermark.follow(parts.raft.lineage(), parts.raft.commitIndex());
@@ -184,7 +183,7 @@ public final class Replica implements Role {
                 parts.retention.compact();
             }
             parts.announcer.noteProblem();
-            parts.metrics.historyLost(parts.probation.lostHistory());
+            parts.metrics.historyLost(parts.trust.lostHistory());
             parts.publishStatus();
         }
     }

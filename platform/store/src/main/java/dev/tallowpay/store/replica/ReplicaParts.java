@@ -29,8 +29,13 @@ import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.parity.ParityFiles;
 import dev.tallowpay.store.parity.ParityKeeper;
+import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.trust.ArchivedMarks;
+import dev.tallowpay.store.trust.Trust;
+import dev.tallowpay.store.trust.TrustReports;
+import dev.tallowpay.store.trust.Watermark;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -78,6 +83,7 @@ final class ReplicaParts {
     final Ticks tickCommands;
     final Watermark watermark;
     final CallerWatermarks callers;
+    final Trust trust;
     final Probation probation;
     final StoreConsole console;
     final ControlledReplica controlled;
@@ -135,9 +141,14 @@ final class ReplicaParts {
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
         callers = new CallerWatermarks(node, watermark, cluster);
-        raft.keepOpeningAfter(watermark::termBeforeEvidence);
-        raft.recallCommitted(watermark.ofLog());
-        recallCommitted();
+        var markArchive = new MarkArchive(archive);
+        var marks = new ArchivedMarks(
+                markArchive,
+                loop,
+                turns::post,
+                call -> Thread.ofPlatform().name("marks").daemon().start(call));
+        var known = new TrustHost(node);
+        trust = new Trust(peers.self(), raft, watermark, marks, known, new SecureRandom());
         ages = new DiskAges(folder.ages(), raft, peers, turns::post);
         metrics = new ReplicaMetrics(node.metrics());
         var gate = new FormatGate(
@@ -168,11 +179,8 @@ final class ReplicaParts {
         scrub = Scrub.of(applier, parityFiles, log, turns::post, metrics::scrubbed);
         ticker = new Ticker(loop);
         comparison = new Comparison(raft, peers, applier, intake, gate, reports, loop, metrics);
-        var markArchive = new MarkArchive(archive);
-        var marks = new ArchivedMarks(markArchive, loop, turns::post);
-        probation = new Probation(
-                node, peers.self(), raft, watermark, marks, log::last, applier::status, intake::open, this::take);
-        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, probation);
+        probation = new Probation(node, trust, known, this::take);
+        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, trust);
         tickCommands = new Ticks(probation, peers.shard(), loop);
         console = new StoreConsole(
                 node,
@@ -189,7 +197,7 @@ final class ReplicaParts {
                 log,
                 applier,
                 archiving,
-                () -> intake.open() && probation.trusted(),
+                () -> intake.open() && trust.isTrusted(),
                 markArchive,
                 watermark,
                 new ViewLog(group, raft, intake, gate),
@@ -199,27 +207,20 @@ final class ReplicaParts {
         archiver = new Archiver(archive, archiving, backup::seesLeadersLog, folder.dir(), node.metrics());
         retention = new LogRetention(log, raft, applier, snapshots, delivery, shipped);
         readout = new Readout(
-                peers,
-                ages,
-                backup,
-                log,
-                applier,
-                raft,
-                backlog,
-                snapshots,
-                retention,
-                announcer,
-                comparison,
-                probation);
+                peers, ages, backup, log, applier, raft, backlog, snapshots, retention, announcer, comparison, trust);
         var changes = new GroupChanges(intake, gate, floor, comparison, console);
         controlled = new ControlledReplica(
-                raft, peers, applier, intake, probation, ages, retention, changes, backup, turns::handle);
-    }
-
-    void recallCommitted() {
-        if (!raft.admitted()) {
-            raft.recallCommitted(watermark.position());
-        }
+                raft,
+                peers,
+                applier,
+                intake,
+                trust,
+                new TrustReports(trust, watermark, known),
+                ages,
+                retention,
+                changes,
+                backup,
+                turns::handle);
     }
 
     boolean rests() {
@@ -243,6 +244,39 @@ final class ReplicaParts {
         metrics.snapshotInstalled();
     }
 
+    private final class TrustHost implements Trust.Host {
+        private final Node node;
+
+        TrustHost(Node node) {
+            this.node = node;
+        }
+
+        @Override
+        public Position logEnd() {
+            return log.last();
+        }
+
+        @Override
+        public boolean isOpen() {
+            return intake.open();
+        }
+
+        @Override
+        public Agreement agreement() {
+            return applier.agreement();
+        }
+
+        @Override
+        public int shards() {
+            return node.roster().shards();
+        }
+
+        @Override
+        public long wallMillis() {
+            return System.currentTimeMillis();
+        }
+    }
+
     private final class RaftHost implements Host {
         @Override
         public long nanos() {
@@ -261,7 +295,7 @@ final class ReplicaParts {
 
         @Override
         public boolean send(int to, Message message) {
-            return peers.send(to, probation.annotate(message));
+            return peers.send(to, trust.annotate(message));
         }
 
         @Override

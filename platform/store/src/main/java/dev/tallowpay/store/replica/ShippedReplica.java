@@ -9,6 +9,8 @@ import dev.tallowpay.store.archive.MarkArchive;
 import dev.tallowpay.store.backup.BackupLag;
 import dev.tallowpay.store.backup.BackupSource;
 import dev.tallowpay.store.backup.BackupSource.Point;
+import dev.tallowpay.store.trust.MarkCheck;
+import dev.tallowpay.store.trust.Watermark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

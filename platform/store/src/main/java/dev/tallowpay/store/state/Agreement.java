@@ -16,44 +16,38 @@ import java.util.stream.IntStream;
  */
 public record Agreement(
         int shards, long comparedTerm, List<Long> comparedTerms, List<Integer> witnesses, List<Integer> losers) {
-    private static final String GROUPS = "groups";
-    private static final String COMPARED_TERM = "compared_term";
-    private static final String COMPARED_TERMS = "compared_terms";
+    /** Of a state that is not open, or of an earlier format. */
+    public static final Agreement UNKNOWN = new Agreement(0, 0, List.of(), List.of(), List.of());
+
+    /** In a replica's status. */
     public static final String HISTORY_LOST = "history_lost";
 
-    /** Whether a state with this status has compared in this term, with at least so many shards in all, but for the exempt. */
-    public static boolean compared(Map<String, Object> status, long term, int shards, List<Integer> exempt) {
-        return status.get(GROUPS) instanceof Integer heard
+    /** Whether it has compared in this term, with at least so many shards in all, but for the exempt. */
+    public boolean compared(long term, int leastShards, List<Integer> exempt) {
+        return shards > 0
                 && comparedWith(
-                        status,
                         term,
-                        IntStream.range(0, Math.max(heard, shards))
+                        IntStream.range(0, Math.max(shards, leastShards))
                                 .boxed()
                                 .filter(shard -> !exempt.contains(shard))
                                 .toList());
     }
 
-    /** Whether a state with this status has compared with each of these shards in this term. */
-    public static boolean comparedWith(Map<String, Object> status, long term, List<Integer> shards) {
-        List<?> terms = status.get(COMPARED_TERMS) instanceof List<?> known ? known : List.of();
-        return shards.stream()
-                .allMatch(shard -> shard < terms.size() && terms.get(shard).equals(term));
+    /** Whether it has compared with each of these shards in this term. */
+    public boolean comparedWith(long term, List<Integer> others) {
+        return others.stream().allMatch(shard -> shard < comparedTerms.size() && comparedTerms.get(shard) == term);
     }
 
-    public static boolean heardOf(Map<String, Object> status, int shards) {
-        return status.get(GROUPS) instanceof Integer heard && heard >= shards;
-    }
-
-    public static boolean lostHistory(Map<String, Object> status) {
-        return status.containsKey(HISTORY_LOST);
+    public boolean lostHistory() {
+        return !witnesses.isEmpty();
     }
 
     Map<String, Object> toMap() {
         Map<String, Object> facts = new LinkedHashMap<>();
-        facts.put(GROUPS, shards);
-        facts.put(COMPARED_TERM, comparedTerm);
-        facts.put(COMPARED_TERMS, comparedTerms);
-        if (!witnesses.isEmpty()) {
+        facts.put("groups", shards);
+        facts.put("compared_term", comparedTerm);
+        facts.put("compared_terms", comparedTerms);
+        if (lostHistory()) {
             facts.put(HISTORY_LOST, "this group lacks writes that groups " + witnesses + " have heard of");
         }
         if (!losers.isEmpty()) {

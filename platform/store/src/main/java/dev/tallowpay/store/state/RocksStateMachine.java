@@ -230,8 +230,13 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
+    public Agreement agreement() {
+        return opened().shard().parts().links.agreement();
+    }
+
+    @Override
     public Map<String, Object> status() {
-        return opened().shard().parts().links.agreement().toMap();
+        return agreement().toMap();
     }
 
     @Override

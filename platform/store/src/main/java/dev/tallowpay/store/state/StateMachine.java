@@ -97,6 +97,8 @@ public interface StateMachine extends AutoCloseable {
     /** For the archive. None while the state is of an earlier format. */
     Optional<History> history();
 
+    Agreement agreement();
+
     /** Facts for an operator. */
     Map<String, Object> status();
 

@@ -14,7 +14,6 @@ import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.ShipmentReceipt;
-import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
@@ -468,7 +467,7 @@ class ShippingTest {
             try (StateMachine restored = LoggedGroup.open(state, group.getKey())) {
                 assertThat(source.contentsOf(restored).subList(0, 2))
                         .isEqualTo(source.truth.lastEntry().getValue().subList(0, 2));
-                assertThat(Agreement.lostHistory(restored.status())).isEqualTo(group.getKey() == 0);
+                assertThat(restored.agreement().lostHistory()).isEqualTo(group.getKey() == 0);
             }
         }
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tallowpay.raft.EntryId;
-import dev.tallowpay.store.folder.WatermarkFile.Contents;
+import dev.tallowpay.store.folder.PositionFile.Contents;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -10,6 +10,7 @@ import dev.tallowpay.rpc.Recollections;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.folder.WatermarkFile;
+import dev.tallowpay.store.trust.Watermark;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

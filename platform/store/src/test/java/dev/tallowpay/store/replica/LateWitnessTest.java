@@ -12,6 +12,7 @@ import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.store.folder.WatermarkFile;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.trust.Watermark;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -182,10 +182,9 @@ class DepartureTest {
         staying.beginTerm();
         assertThat(staying.balance(MERCHANT)).isEqualTo(5);
         assertThat(staying.state().groupStanding().getDetachedList()).containsExactly(1);
-        assertThat(Agreement.compared(staying.state().status(), staying.state().appliedTerm(), 2, List.of()))
+        assertThat(staying.state().agreement().compared(staying.state().appliedTerm(), 2, List.of()))
                 .isTrue();
-        assertThat(Agreement.comparedWith(
-                        staying.state().status(), staying.state().appliedTerm(), List.of(1)))
+        assertThat(staying.state().agreement().comparedWith(staying.state().appliedTerm(), List.of(1)))
                 .as("the control group may still name it as live")
                 .isTrue();
         Parcel comparison = Parcel.newBuilder().setDestination(1).build();
@@ -208,8 +207,7 @@ class DepartureTest {
         leaving.beginTerm();
         leaving.settleWith(staying);
 
-        assertThat(Agreement.comparedWith(
-                        leaving.state().status(), leaving.state().appliedTerm(), List.of(0)))
+        assertThat(leaving.state().agreement().comparedWith(leaving.state().appliedTerm(), List.of(0)))
                 .isTrue();
     }
 

@@ -231,7 +231,7 @@ class LostHistoryTest {
     }
 
     private static boolean lostHistory(Replica shard) {
-        return Agreement.lostHistory(shard.state().status());
+        return shard.state().agreement().lostHistory();
     }
 
     private static void goesOnOnceTheLossIsAccepted(List<Replica> shards, Random random) {

@@ -79,6 +79,6 @@ class RolledBackSourceTest {
     }
 
     private static boolean hasCompared(Replica shard) {
-        return Agreement.compared(shard.state().status(), shard.state().appliedTerm(), 2, List.of());
+        return shard.state().agreement().compared(shard.state().appliedTerm(), 2, List.of());
     }
 }

@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import dev.tallowpay.control.wire.Confirmation;
 import dev.tallowpay.control.wire.LogPosition;
@@ -6,28 +6,28 @@ import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's check of its log against the group's mark: its position and {@link Watermark}, as last reported to the control
  * group, and to the archive. Each term asks anew, under a random number, so that no earlier answer can pass. Use on the loop.
  */
-final class MarkCheck {
-    private static final SecureRandom RANDOM = new SecureRandom();
-
+public final class MarkCheck {
     private final Raft raft;
     private final Watermark watermark;
     private final ArchivedMarks archive;
+    private final RandomGenerator random;
 
     private long askedInTerm;
     private long question;
     private @Nullable Confirmation confirmation;
     private boolean archiveAwaited;
 
-    MarkCheck(Raft raft, Watermark watermark, ArchivedMarks archive) {
+    MarkCheck(Raft raft, Watermark watermark, ArchivedMarks archive, RandomGenerator random) {
+        this.random = random;
         this.archive = archive;
         this.raft = raft;
         this.watermark = watermark;
@@ -40,7 +40,7 @@ final class MarkCheck {
                 .build();
     }
 
-    static LogPosition toWire(EntryId entry) {
+    public static LogPosition toWire(EntryId entry) {
         return LogPosition.newBuilder()
                 .setIndex(entry.index())
                 .setTerm(entry.term())
@@ -62,7 +62,7 @@ final class MarkCheck {
     long question() {
         if (askedInTerm != raft.term()) {
             askedInTerm = raft.term();
-            question = RANDOM.nextLong() | 1;
+            question = random.nextLong() | 1;
             confirmation = null;
             archiveAwaited = true;
             long asked = question;
@@ -131,7 +131,7 @@ final class MarkCheck {
         return confirmation != null && askedInTerm == raft.term() ? confirmation.getUnusedGroupsList() : List.of();
     }
 
-    static EntryId entry(LogPosition mark) {
+    public static EntryId entry(LogPosition mark) {
         return new EntryId(mark.getIndex(), mark.getTerm(), mark.getOpeningCrc32C(), mark.getChecksum());
     }
 }

@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import dev.tallowpay.control.state.SeatPlacement;
 import dev.tallowpay.raft.Position;

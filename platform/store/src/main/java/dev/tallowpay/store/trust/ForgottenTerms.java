@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
@@ -18,6 +18,9 @@ public final class ForgottenTerms {
 
     /** Less than a leap, since the lost history may have gone further than the leader that leaps knows. */
     private static final long LEAST_GAP = 1 << 16;
+
+    /** A term from an older leap may be that of an acceptance which is lost, with writes that nobody here knows of. */
+    private static final long LEAP_LASTS_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     private final Raft raft;
     private final int self;
@@ -64,12 +67,13 @@ public final class ForgottenTerms {
      *
      * @return whether this replica has given up its term for that, so that the next leader must be asked
      */
-    boolean leap() {
+    boolean leap(long wallMillis) {
         long beyond = watermark.position().term() + LEAP;
-        if (raft.term() >= beyond) {
+        long now = TimeUnit.MILLISECONDS.toMicros(wallMillis);
+        if (raft.term() >= Math.max(beyond, now - LEAP_LASTS_MICROS)) {
             return false;
         }
-        enter(self, Math.max(beyond, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis())));
+        enter(self, Math.max(beyond, now));
         return true;
     }
 

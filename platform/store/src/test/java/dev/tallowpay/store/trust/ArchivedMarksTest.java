@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +22,11 @@ class ArchivedMarksTest {
     private final VirtualTime time = new VirtualTime();
     private final BlockingQueue<Runnable> forTheLoop = new LinkedBlockingQueue<>();
     private final HangingArchive archive = new HangingArchive();
-    private final ArchivedMarks marks = new ArchivedMarks(archive.marks(), new VirtualLoop(time), forTheLoop::add);
+    private final ArchivedMarks marks = new ArchivedMarks(
+            archive.marks(),
+            new VirtualLoop(time),
+            forTheLoop::add,
+            Thread.ofPlatform().daemon()::start);
 
     @AfterEach
     void endReads() {

@@ -1,9 +1,9 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.raft.log.Disk;
-import dev.tallowpay.store.folder.WatermarkFile;
-import dev.tallowpay.store.folder.WatermarkFile.Contents;
+import dev.tallowpay.store.folder.PositionFile;
+import dev.tallowpay.store.folder.PositionFile.Contents;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
@@ -12,12 +12,12 @@ import java.util.Optional;
 final class SavedPosition {
     private static final System.Logger LOG = System.getLogger(SavedPosition.class.getName());
 
-    private final WatermarkFile file;
+    private final PositionFile file;
     private volatile Contents current;
     private Contents saved = new Contents(EntryId.ORIGIN);
     private boolean failing;
 
-    SavedPosition(WatermarkFile file) {
+    SavedPosition(PositionFile file) {
         this.file = file;
         try {
             saved = file.read();

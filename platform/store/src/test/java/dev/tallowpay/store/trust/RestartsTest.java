@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

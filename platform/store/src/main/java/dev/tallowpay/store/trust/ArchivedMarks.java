@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.rpc.Loop;
@@ -9,14 +9,13 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
 /**
  * Takes a leader's marks to the archive, and brings the latest back for a leader in doubt. The archive does not go back with
  * the cluster's machines, so it shows a rollback of them all. Use on the loop.
  */
-final class ArchivedMarks {
+public final class ArchivedMarks {
     private static final System.Logger LOG = System.getLogger(ArchivedMarks.class.getName());
     private static final long EVERY_NANOS = Duration.ofSeconds(5).toNanos();
     /** An archive that is down must not stop checkouts, if the control group is a witness. */
@@ -28,12 +27,10 @@ final class ArchivedMarks {
     /** A read that hangs keeps its thread, so each one beyond these lengthens the wait for the next. */
     private static final int PROMPT_READS = 24;
 
-    private static final ThreadFactory THREADS =
-            Thread.ofPlatform().name("marks").daemon().factory();
-
     private final MarkArchive archive;
     private final Loop loop;
     private final Executor replica;
+    private final Executor background;
 
     private long beganAtNanos;
     /** The reads that began since one last ended. */
@@ -45,8 +42,9 @@ final class ArchivedMarks {
     private boolean justRead;
     private boolean outOfReach;
 
-    /** {@code replica} brings an event to the loop. */
-    ArchivedMarks(MarkArchive archive, Loop loop, Executor replica) {
+    /** {@code replica} brings an event to the loop. {@code background} runs each call to the archive, and none may wait for another. */
+    public ArchivedMarks(MarkArchive archive, Loop loop, Executor replica, Executor background) {
+        this.background = background;
         this.archive = archive;
         this.loop = loop;
         this.replica = replica;
@@ -98,7 +96,7 @@ final class ArchivedMarks {
 
     private void inBackground(Runnable work) {
         beganAtNanos = loop.nanos();
-        THREADS.newThread(work).start();
+        background.execute(work);
     }
 
     private void add(LogPosition mark) {
@@ -119,12 +117,11 @@ final class ArchivedMarks {
         loop.after(PATIENCE, () -> replica.execute(() -> heard.accept(none)));
         // Only until it has once answered, or a slow archive would outlast every leader's term.
         loop.after(LONGEST_SILENCE, () -> outOfReach |= readInTerm == 0);
-        THREADS.newThread(() -> {
-                    if (!read(term, heard)) {
-                        replica.execute(() -> heard.accept(none));
-                    }
-                })
-                .start();
+        background.execute(() -> {
+            if (!read(term, heard)) {
+                replica.execute(() -> heard.accept(none));
+            }
+        });
     }
 
     boolean isUnread(long term) {

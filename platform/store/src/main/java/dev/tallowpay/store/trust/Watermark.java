@@ -1,11 +1,11 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.trust;
 
 import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.raft.wire.Lineage;
-import dev.tallowpay.store.folder.WatermarkFile;
+import dev.tallowpay.store.folder.PositionFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +20,7 @@ import java.util.function.LongFunction;
  * history, however old it is. One that is missing there is kept, until that data is back or the loss is accepted. Use on the
  * loop, unless a method says otherwise.
  */
-final class Watermark {
+public final class Watermark {
     private static final int MOST_SOUGHT = 32;
 
     private final SavedPosition ofGroup;
@@ -36,7 +36,7 @@ final class Watermark {
     private volatile boolean syncDue;
 
     /** @param checksums of the entries that this replica has applied, by index */
-    Watermark(WatermarkFile apart, WatermarkFile besideTheLog, Disk disk, LongFunction<OptionalInt> checksums) {
+    public Watermark(PositionFile apart, PositionFile besideTheLog, Disk disk, LongFunction<OptionalInt> checksums) {
         this.checksums = checksums;
         this.disk = disk;
         ofGroup = new SavedPosition(apart);
@@ -45,21 +45,21 @@ final class Watermark {
         hear(ofGroup.latest());
     }
 
-    EntryId latest() {
+    public EntryId latest() {
         return ofGroup.latest();
     }
 
-    Position position() {
+    public Position position() {
         return latest().position();
     }
 
     /** The last write that was applied from this very log. It goes wherever the log goes, and so vouches for one that is put back. */
-    Position ofLog() {
+    public Position ofLog() {
         return ofLog.latest().position();
     }
 
     /** A write that this replica's history has gone on without. After a start, that of the history before it. */
-    Optional<EntryId> missing() {
+    public Optional<EntryId> missing() {
         search();
         return ofGroup.missing();
     }
@@ -71,7 +71,7 @@ final class Watermark {
                 .orElse(latest().term());
     }
 
-    void hear(EntryId appliedElsewhere) {
+    public void hear(EntryId appliedElsewhere) {
         ofGroup.raise(appliedElsewhere);
         // Releases that named no opening also accepted some losses without leaving their terms behind.
         if (appliedElsewhere.opening() != 0 && !sought.contains(appliedElsewhere)) {
@@ -90,7 +90,7 @@ final class Watermark {
     }
 
     /** Call before the entries that made this lineage go to the state machine. */
-    void follow(Lineage committed, long throughIndex) {
+    public void follow(Lineage committed, long throughIndex) {
         lineage = committed;
         commitIndex = throughIndex;
         search();
@@ -124,13 +124,13 @@ final class Watermark {
     }
 
     /** Whether the history that was last {@linkplain #follow followed} is known to lack a write. */
-    boolean showsLoss() {
+    public boolean showsLoss() {
         search();
         return !sought.isEmpty() && sought.stream().anyMatch(this::excludes);
     }
 
     /** On the apply thread. */
-    void raise(Position applied) {
+    public void raise(Position applied) {
         EntryId write = Openings.identify(lineage, applied)
                 .withChecksum(checksums.apply(applied.index()).orElse(0));
         ofGroup.raise(write);
@@ -147,13 +147,13 @@ final class Watermark {
     }
 
     /** On the apply thread, before the answers leave. */
-    void save() {
+    public void save() {
         ofGroup.save();
         ofLog.save();
     }
 
     /** On the apply thread. */
-    void close() {
+    public void close() {
         ofGroup.close();
         ofLog.close();
     }

@@ -53,7 +53,8 @@ A second reader, who wrote none of these changes, read each change to a test, si
 | `LateFounderTest`, `DoorTest` and `BrowserResendTest` had expected failures | Stricter: they now require the cure. |
 | `MarkTest`, `OldCommandsTest` and `ArchivedTailTest` had expected failures | They assert what they did. Nothing was cured: the cases are now called limits. |
 | Four `seats-` scripts were rewritten | Stricter: each checks what it did, and more. They were read, and not run. |
-| Six scripts of fixed bugs are deleted | Each has a Java test. That of a restore before `accept-loss` checks only the choice of the cut, so the script was run once more on real nodes. It held with either group behind. |
+| An expected failure of `HealthyDaysTest` has another seed | Stricter: the first seed is cured, and must now pass. |
+| Seven scripts of fixed bugs are deleted | Each has a Java test. That of a restore before `accept-loss` checks only the choice of the cut, so the script was run once more on real nodes. It held with either group behind. |
 
 ## Where the documents disagreed
 

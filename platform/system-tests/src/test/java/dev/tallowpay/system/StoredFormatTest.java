@@ -62,7 +62,17 @@ class StoredFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, cluster", "4, backup", "4, archive", "5, cluster", "5, backup", "5, archive"})
+    @CsvSource({
+        "4, cluster",
+        "4, backup",
+        "4, archive",
+        "5, cluster",
+        "5, backup",
+        "5, archive",
+        "6, cluster",
+        "6, backup",
+        "6, archive"
+    })
     void allThatLaterFormatsKeepDoesTheSame(int format, String part, @TempDir Path dir) throws IOException {
         Path folder = dir.resolve("cluster");
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-" + format + ".zip"))) {

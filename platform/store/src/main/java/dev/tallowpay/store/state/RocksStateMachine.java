@@ -155,12 +155,12 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public byte[] prepare(byte[] command, boolean fetchRows) {
-        return ifOpen(shard -> shard.prepare(command, fetchRows), command);
+        return ifOpen(shard -> shard.search().prepare(command, fetchRows), command);
     }
 
     @Override
     public List<Fetch> fetchesFor(byte[] command) {
-        return ifOpen(shard -> shard.fetchesFor(command), List.of());
+        return ifOpen(shard -> shard.search().fetchesFor(command), List.of());
     }
 
     /** For any thread. */

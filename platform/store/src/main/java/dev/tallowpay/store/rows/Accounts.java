@@ -5,12 +5,21 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.requests.Parties;
+import dev.tallowpay.store.table.RowKind;
+import dev.tallowpay.store.table.StorageKeys;
+import java.util.Arrays;
 import java.util.List;
 
-/** Reads and writes owners' accounts, by their {@linkplain StorageKeys#owner keys}. */
+/**
+ * Reads and writes owners' accounts, by their {@linkplain StorageKeys#owner keys} and those keys' {@linkplain
+ * StorageKeys#hash hashes}. The current account is the one that was last sought. Any other use of an account, here or
+ * through {@link Rows}, leaves none current.
+ */
 public final class Accounts {
     private final Rows rows;
     private final FieldWriter writer = new FieldWriter();
+    private byte[] currentOwner = {};
+    private Balance current = new Balance(0, 0, 0, 0);
 
     public Accounts(Rows rows) {
         this.rows = rows;
@@ -41,6 +50,47 @@ public final class Accounts {
                         .integer(Account.HELD_FIELD_NUMBER, balance.held())
                         .presentInteger(Account.SEQUENCE_FIELD_NUMBER, balance.sequence())
                         .finish());
+    }
+
+    /** Makes this account the current one. It creates nothing. */
+    public void seek(byte[] owner, long hash, long openingCredit) {
+        current = get(owner, openingCredit);
+        currentOwner = owner;
+    }
+
+    public long amount() {
+        return current.amount();
+    }
+
+    public long held() {
+        return current.held();
+    }
+
+    public long sequence() {
+        return current.sequence();
+    }
+
+    /** Changes the current account as {@link Balance#after} does. It stays current. */
+    public void post(long change, long heldChange) {
+        current = current.after(change, heldChange);
+        put(currentOwner, current);
+    }
+
+    /** A hint for any thread. */
+    public boolean mayBeOnDisk(long hash) {
+        return !rows.cacheOf(RowKind.ACCOUNT).mayHave(hash) && rows.mayExist(hash);
+    }
+
+    /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. */
+    public void mayBeOnDisk(long[] hashes, int count, boolean[] answers) {
+        for (int i = 0; i < count; i++) {
+            answers[i] = mayBeOnDisk(hashes[i]);
+        }
+    }
+
+    /** Brings these accounts into the processor's cache. */
+    public void prefetch(long[] hashes, int count) {
+        rows.cacheOf(RowKind.ACCOUNT).prefetch(Arrays.copyOf(hashes, count));
     }
 
     public void prefetch(List<byte[]> owners) {

@@ -103,7 +103,10 @@ final class RowCache {
      * @throws IllegalStateException once the cache's memory has been closed
      */
     boolean mayHave(byte[] key) {
-        long hash = StorageKeys.hash(key);
+        return mayHave(StorageKeys.hash(key));
+    }
+
+    boolean mayHave(long hash) {
         return candidate(bucket(hash), hash) >= 0;
     }
 
@@ -111,6 +114,11 @@ final class RowCache {
     void prefetch(List<byte[]> keys) {
         long[] places = new long[keys.size()];
         Arrays.setAll(places, i -> StorageKeys.hash(keys.get(i)));
+        prefetch(places);
+    }
+
+    /** It overwrites the hashes. */
+    void prefetch(long[] places) {
         long sum = 0;
         for (long hash : places) {
             sum += index.get(bucket(hash));

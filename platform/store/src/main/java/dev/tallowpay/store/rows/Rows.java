@@ -91,6 +91,24 @@ public final class Rows {
         return filter.mayContain(StorageKeys.shortHash(key));
     }
 
+    /** For any thread, by the key's {@link StorageKeys#hash}. */
+    public boolean mayExist(long hash) {
+        return filter.isSet(hash);
+    }
+
+    /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. */
+    public void mayExist(long[] hashes, int count, boolean[] answers) {
+        filter.prefetch(hashes, count);
+        for (int i = 0; i < count; i++) {
+            answers[i] = filter.isSet(hashes[i]);
+        }
+    }
+
+    /** Brings what {@link #mayExist(long)} reads for these hashes into the processor's cache. */
+    public void prefetchFilter(long[] hashes, int count) {
+        filter.prefetch(hashes, count);
+    }
+
     /** A hint for any thread. */
     public boolean mayBeOnDisk(byte[] key) {
         return !cacheOf(StorageKeys.kind(key)).mayHave(key) && mayExist(key);
@@ -112,7 +130,7 @@ public final class Rows {
     public void prefetch(List<byte[]> ofAccounts, List<byte[]> probablyMissing) {
         long[] spread = new long[probablyMissing.size()];
         Arrays.setAll(spread, i -> StorageKeys.hash(probablyMissing.get(i)));
-        filter.prefetch(spread);
+        filter.prefetch(spread, spread.length);
         accounts.prefetch(ofAccounts);
     }
 

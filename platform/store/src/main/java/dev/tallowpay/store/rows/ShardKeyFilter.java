@@ -49,7 +49,7 @@ public final class ShardKeyFilter {
 
     public void addAll(int[] keys) {
         // Atomic writes would miss the cache one after another.
-        prefetch(Arrays.stream(keys).mapToLong(StorageKeys::spread).toArray());
+        prefetch(Arrays.stream(keys).mapToLong(StorageKeys::spread).toArray(), keys.length);
         for (int key : keys) {
             add(key);
         }
@@ -59,15 +59,15 @@ public final class ShardKeyFilter {
         return isSet(StorageKeys.spread(key));
     }
 
-    private boolean isSet(long hash) {
+    boolean isSet(long hash) {
         return !loaded || (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
     }
 
     /** Reads the words of these spread hashes, so that their misses of the processor's cache overlap. */
-    public void prefetch(long[] hashes) {
+    public void prefetch(long[] hashes, int count) {
         long sum = 0;
-        for (long hash : hashes) {
-            sum += words.getLong(wordAt(hash));
+        for (int i = 0; i < count; i++) {
+            sum += words.getLong(wordAt(hashes[i]));
         }
         prefetched = sum;
     }

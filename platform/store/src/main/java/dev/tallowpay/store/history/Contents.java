@@ -14,12 +14,15 @@ import java.util.List;
  * The history after so many of the changes since it was opened. It never changes, and all its files are written.
  *
  * @param slots of every slot
+ * @param seeds those of the slots again, so that a look for a key does not miss the cache for them
  * @param receiving the segment that blocks from other groups are still added to, or {@link #NO_SEGMENT}
  */
+@SuppressWarnings("ArrayRecordComponent") // Contents are not compared.
 record Contents(
         long changes,
         long sealedBefore,
         List<SlotExtent> slots,
+        long[] seeds,
         List<SegmentRecord> segments,
         int receiving,
         Indexes indexes) {

@@ -3,7 +3,6 @@ package dev.tallowpay.store.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
@@ -28,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -122,12 +122,20 @@ public final class FileHistory implements History {
     }
 
     @Override
-    public boolean mayHaveKey(int slot, byte[] subject, byte[] serial) {
+    public BitSet mayHaveKeys(List<SoughtKey> keys) {
         Contents now = published.contents();
-        long seed = now.slots().get(slot).getSeed();
-        return now.indexes()
-                        .mayHaveKey(IndexHashes.key(seed, IndexHashes.owner(seed, Span.of(subject)), Span.of(serial)))
-                || !published.covers(now.changes(), slot);
+        BitSet passed = new BitSet(keys.size());
+        long[] hashes = new long[keys.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            SoughtKey key = keys.get(i);
+            long seed = now.seeds()[key.slot()];
+            hashes[i] = IndexHashes.key(seed, IndexHashes.owner(seed, key.subject()), key.serial());
+            if (!published.covers(now.changes(), key.slot())) {
+                passed.set(i);
+            }
+        }
+        now.indexes().markPossibleKeys(hashes, passed);
+        return passed;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.history;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
@@ -16,6 +17,7 @@ import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.history.segment.SlotHistory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,8 +51,16 @@ public interface History extends AutoCloseable {
     /** The segments before this number are indexed. */
     long searchableBefore();
 
-    /** False for nearly every new key, and never for a sealed one. It allocates nothing. The subject is in UTF-8. */
-    boolean mayHaveKey(int slot, byte[] subject, byte[] serial);
+    /**
+     * The places in the list of those that may be sealed: of hardly any new key, and of every sealed one. Their misses of
+     * the processor's cache overlap, so ask for dozens at once.
+     */
+    BitSet mayHaveKeys(List<SoughtKey> keys);
+
+    default boolean mayHaveKey(int slot, byte[] subject, byte[] serial) {
+        return mayHaveKeys(List.of(new SoughtKey(slot, Span.of(subject), Span.of(serial))))
+                .get(0);
+    }
 
     /** With only its {@code key}, and without even that if the key is not sealed. */
     Recalled key(Party owner, Text key);

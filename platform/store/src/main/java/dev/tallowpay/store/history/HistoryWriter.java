@@ -99,7 +99,13 @@ final class HistoryWriter implements AutoCloseable {
     Contents contents(long changes) throws IOException {
         writeReceived();
         return new Contents(
-                changes, sealedBefore, List.copyOf(slots), List.copyOf(segments), receiving, runs.current());
+                changes,
+                sealedBefore,
+                List.copyOf(slots),
+                slots.stream().mapToLong(SlotExtent::getSeed).toArray(),
+                List.copyOf(segments),
+                receiving,
+                runs.current());
     }
 
     void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Archived;
@@ -13,6 +14,7 @@ import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
+import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.history.files.BadFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,6 +96,35 @@ class FileHistoryTest {
             past.check(all[replica], held[Math.min(replica, 1)]);
         }
         assertThat(all[1].settle().segments()).isEqualTo(all[2].settle().segments());
+    }
+
+    @Test
+    void aLookForManyKeysPassesTheSealedOnesAndHardlyAnyOther() throws IOException {
+        FileHistory history = open("a", "");
+        List<SoughtKey> sought = new ArrayList<>();
+        for (int segment = 0; segment < 3; segment++) {
+            List<OwnerHistory> owners = new ArrayList<>();
+            for (int i = 0; i < 200; i++) {
+                Party owner = Names.shopper("s" + i);
+                Text key = Names.text("k" + segment);
+                OwnerHistory.Builder part = OwnerHistory.newBuilder().setOwner(owner);
+                part.addKeysBuilder().getKeyBuilder().setText(key);
+                if (i % 2 == 0) {
+                    owners.add(part.build());
+                }
+                sought.add(new SoughtKey(
+                        Names.slotOf(owner),
+                        Span.of(Names.subject(owner)),
+                        Span.of(Names.serial(key).toByteArray())));
+            }
+            history.seal(segment, 0, () -> owners);
+        }
+        history.settle();
+
+        BitSet passed = history.mayHaveKeys(sought);
+
+        assertThat(passed.stream().filter(i -> i % 2 == 0)).hasSize(300);
+        assertThat(passed.stream().filter(i -> i % 2 == 1)).hasSizeLessThan(5);
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,10 @@ public final class MemoryHistory implements History {
     }
 
     @Override
-    public boolean mayHaveKey(int slot, byte[] subject, byte[] serial) {
-        return true;
+    public BitSet mayHaveKeys(List<SoughtKey> keys) {
+        BitSet all = new BitSet();
+        all.set(0, keys.size());
+        return all;
     }
 
     @Override

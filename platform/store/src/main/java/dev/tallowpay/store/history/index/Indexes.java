@@ -4,6 +4,7 @@ import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.history.records.RunRecord;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,30 +24,29 @@ public final class Indexes {
         this.runs = runs.toArray(Run[]::new);
     }
 
-    /** The caller need not hold the runs. */
-    public boolean mayHaveKey(long hash) {
+    /** Sets the bit of each hash that some filter passes. The caller need not hold the runs. */
+    public void markPossibleKeys(long[] hashes, BitSet passed) {
         long stamp = RunFilter.CLOSING.tryReadLock();
         if (stamp == 0) {
-            return true;
+            passed.set(0, hashes.length);
+            return;
         }
         try {
-            RunFilter[] filters = new RunFilter[runs.length];
-            long[] words = new long[runs.length];
-            for (int i = 0; i < runs.length; i++) {
-                filters[i] = runs[i].file().filter();
+            for (Run run : runs) {
+                run.file().filter().touch(hashes, hashes.length);
             }
-            for (int i = 0; i < runs.length; i++) {
-                words[i] = filters[i].firstWordFor(hash);
+            for (Run run : runs) {
+                run.file().filter().mark(hashes, passed);
             }
-            for (int i = 0; i < runs.length; i++) {
-                if (filters[i].mayContain(hash, words[i])) {
-                    return true;
-                }
-            }
-            return false;
         } finally {
             RunFilter.CLOSING.unlockRead(stamp);
         }
+    }
+
+    private boolean mayHaveKey(long hash) {
+        BitSet passed = new BitSet();
+        markPossibleKeys(new long[] {hash}, passed);
+        return passed.get(0);
     }
 
     /** Keeps the runs open until {@link #release}. False if a later set has taken this one's place. */

@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.concurrent.locks.StampedLock;
 
 /**
@@ -63,13 +64,18 @@ final class RunFilter implements AutoCloseable {
         return memory;
     }
 
-    /** Their misses of the processor's cache overlap. */
-    void addAll(long[] hashes, int count) {
+    /** Reads the hashes' buckets in so few instructions that their misses of the processor's cache overlap. */
+    void touch(long[] hashes, int count) {
         long words = 0;
-        for (int i = 0; i < count; i++) {
-            words |= firstWordFor(hashes[i]);
+        for (int i = 0; i < count && !closed; i++) {
+            long bucket = bucketOf(hashes[i]);
+            words |= views[(int) (bucket >>> VIEW_BITS)].get((int) bucket & (VIEW_BYTES - 1));
         }
         touched = words;
+    }
+
+    void addAll(long[] hashes, int count) {
+        touch(hashes, count);
         for (int i = 0; i < count; i++) {
             add(hashes[i]);
         }
@@ -84,19 +90,21 @@ final class RunFilter implements AutoCloseable {
         }
     }
 
-    /** It takes so few instructions that the misses of several filters overlap. */
-    long firstWordFor(long hash) {
-        long bucket = bucketOf(hash);
-        return closed ? -1 : views[(int) (bucket >>> VIEW_BITS)].getLong((int) bucket & (VIEW_BYTES - 1));
+    /** Sets the bit of each hash that it passes. */
+    void mark(long[] hashes, BitSet passed) {
+        for (int i = 0; i < hashes.length; i++) {
+            if (closed || (hasBits(hashes[i], 0) && hasBits(hashes[i], 2))) {
+                passed.set(i);
+            }
+        }
     }
 
-    /** Most keys are ruled out by the first word alone. */
-    boolean mayContain(long hash, long firstWord) {
-        long missing = ~firstWord & bits(hash, 0);
-        for (int word = 1; missing == 0 && !closed && word < BUCKET_BYTES / Long.BYTES; word++) {
-            missing = ~memory.get(WORD, bucketOf(hash) + (long) word * Long.BYTES) & bits(hash, word);
-        }
-        return missing == 0;
+    /** In this word and the next. One word alone passes so many keys that the processor could not guess the outcome. */
+    private boolean hasBits(long hash, int word) {
+        long bucket = bucketOf(hash);
+        ByteBuffer view = views[(int) (bucket >>> VIEW_BITS)];
+        int at = ((int) bucket & (VIEW_BYTES - 1)) + word * Long.BYTES;
+        return ((~view.getLong(at) & bits(hash, word)) | (~view.getLong(at + Long.BYTES) & bits(hash, word + 1))) == 0;
     }
 
     boolean canBeHalved() {

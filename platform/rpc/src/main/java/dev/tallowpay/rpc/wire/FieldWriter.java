@@ -95,10 +95,15 @@ public final class FieldWriter {
 
     /** Returns the message, and is ready for the next. */
     public byte[] finish() {
+        return lend().toByteArray();
+    }
+
+    /** The same without a copy, so the next message overwrites it. */
+    public Span lend() {
         if (depth != 0) {
             throw new IllegalStateException("a message field was not ended");
         }
-        byte[] message = Arrays.copyOf(bytes, at);
+        Span message = new Span(bytes, 0, at);
         at = 0;
         return message;
     }
@@ -110,12 +115,24 @@ public final class FieldWriter {
 
     private void reserve(int count) {
         if (count > bytes.length - at) {
-            bytes = Arrays.copyOf(bytes, 2 * (at + count));
+            grow(count);
         }
+    }
+
+    private void grow(int count) {
+        bytes = Arrays.copyOf(bytes, 2 * (at + count));
     }
 
     /** Returns the index after it. */
     private int putVarint(int index, long value) {
+        if ((value & ~0x7FL) != 0) {
+            return putLongVarint(index, value);
+        }
+        bytes[index] = (byte) value;
+        return index + 1;
+    }
+
+    private int putLongVarint(int index, long value) {
         int next = index;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {

@@ -99,8 +99,12 @@ public final class Placement {
     }
 
     public static int slotOf(byte[] ownerInUtf8) {
+        return slotOf(ownerInUtf8, 0, ownerInUtf8.length);
+    }
+
+    public static int slotOf(byte[] ownerInUtf8, int offset, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(ownerInUtf8);
+        checksum.update(ownerInUtf8, offset, length);
         // A CRC is linear, so names that count upwards would fill the slots unevenly without the mixing.
         return (int) ((checksum.getValue() * GOLDEN_RATIO) >>> (Long.SIZE - SLOT_BITS));
     }

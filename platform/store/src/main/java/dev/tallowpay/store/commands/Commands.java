@@ -27,21 +27,18 @@ import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.NotHere;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The way from each kind of command to the part that handles it. */
 public final class Commands {
-    /** Few enough that all they read stays in the processor's cache. */
-    private static final int PREFETCHED = 64;
-
     private final Parts parts;
     private final Step step;
     private final Holdings holdings;
@@ -68,25 +65,31 @@ public final class Commands {
         parts.writes.beginEntry();
         parts.load.beginEntry();
         List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
-        for (int from = 0; from < commands.size(); from += PREFETCHED) {
+        for (int from = 0; from < commands.size(); from += Checkouts.BATCH) {
             between.run();
-            List<byte[]> some = commands.subList(from, Math.min(commands.size(), from + PREFETCHED));
-            List<@Nullable FlatCheckout> checkouts = new ArrayList<>(some.size());
-            some.forEach(command -> checkouts.add(FlatCheckout.of(command)));
-            parts.checkouts.prefetch(checkouts.stream().filter(Objects::nonNull).toList());
-            for (int i = 0; i < some.size(); i++) {
-                FlatCheckout checkout = checkouts.get(i);
-                if (checkout == null || !tryToMake(checkout)) {
-                    Answer outcome = run(some.get(i), answer);
-                    if (answer) {
-                        answers.add(outcome.toByteArray());
-                    }
-                } else if (answer) {
-                    answers.add(parts.checkouts.answer(checkout));
-                }
-            }
+            runBatch(
+                    commands.subList(from, Math.min(commands.size(), from + Checkouts.BATCH)), answer ? answers : null);
         }
         return answers;
+    }
+
+    private void runBatch(List<byte[]> commands, @Nullable List<byte[]> answers) {
+        @Nullable FlatCheckout[] checkouts = new FlatCheckout[commands.size()];
+        for (int i = 0; i < checkouts.length; i++) {
+            checkouts[i] = FlatCheckout.of(commands.get(i));
+        }
+        parts.checkouts.prefetch(checkouts);
+        for (int i = 0; i < checkouts.length; i++) {
+            FlatCheckout checkout = checkouts[i];
+            if (checkout == null || !tryToMake(checkout)) {
+                Answer outcome = run(commands.get(i), answers != null);
+                if (answers != null) {
+                    answers.add(outcome.toByteArray());
+                }
+            } else if (answers != null) {
+                answers.add(parts.checkouts.answer(checkout));
+            }
+        }
     }
 
     private boolean tryToMake(FlatCheckout checkout) {
@@ -286,7 +289,7 @@ public final class Commands {
         }
         SealedOrder order = parts.past.order(party, Recall.orderOf(hold), sealed);
         if (hold.hasShopper() ? order.awaits(hold.getEntry()) : order.sale() == null) {
-            FlatNotice notice = FlatNotice.of(owner, FlatEntry.of(hold.getEntry()));
+            FlatNotice notice = FlatNotice.of(Owner.of(party), FlatEntry.of(hold.getEntry()));
             changing();
             if (hold.hasMerchant()) {
                 parts.recounts.undoFor(owner, hold.getEntry());
@@ -307,8 +310,9 @@ public final class Commands {
     }
 
     private Recalled recalled(byte[] owner, Request request) {
-        return parts.past.recalled(
-                owner, searchedBefore(request), request.getRecalled(), () -> parts.recall.of(request.getCommand()));
+        return parts.past.isSearched(owner, searchedBefore(request))
+                ? request.getRecalled()
+                : parts.past.search(owner, () -> parts.recall.of(request.getCommand()));
     }
 
     private static OptionalLong searchedBefore(Request request) {

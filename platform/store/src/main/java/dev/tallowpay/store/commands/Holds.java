@@ -15,6 +15,8 @@ import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.requests.Answers;
+import dev.tallowpay.store.requests.Movement;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.table.StorageKeys;
@@ -87,6 +89,6 @@ public record Holds(OpenHolds open, Shelves shelves, Notices notices, Step step)
                 .setHeldChange(-hold.getAmount())
                 .setStatus(
                         OrderStatus.newBuilder().setVersion(1).setState(state).setCaptured(entry.getChange()));
-        notices.transfer(merchant, entry);
+        notices.transfer(Owner.of(merchant), Movement.of(entry));
     }
 }

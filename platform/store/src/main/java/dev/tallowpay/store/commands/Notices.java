@@ -1,20 +1,19 @@
 package dev.tallowpay.store.commands;
 
 import dev.tallowpay.rpc.wire.FieldWriter;
-import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
-import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Units;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.FlatNotice;
+import dev.tallowpay.store.requests.Movement;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.settlement.Inbox;
 import dev.tallowpay.store.settlement.Outbox;
 import dev.tallowpay.store.table.Records;
-import dev.tallowpay.store.table.StorageKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,11 @@ public record Notices(
         implements Inbox.Owners {
     @Override
     public void prefetch(List<FlatNotice> notices) {
-        postings.accounts().prefetch(notices.stream().map(FlatNotice::owner).toList());
+        long[] hashes = new long[notices.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = notices.get(i).to().hash();
+        }
+        postings.accounts().prefetch(hashes, hashes.length);
     }
 
     @Override
@@ -36,7 +39,7 @@ public record Notices(
             return;
         }
         FlatEntry posted = step.format() >= KnownCommands.TRANSIT_FORMAT ? entry.postedAt(step.timeMs(), out) : entry;
-        postings.post(owner, postings.balanceOf(owner), posted, null);
+        postings.post(notice.to(), posted, null);
         if (entry.kind() == Entry.Kind.ORDER_VALUE) {
             List<Units> sold = entry.reservation() == 0 ? List.of() : stock.sell(owner, entry);
             if (entry.holdS() > 0) {
@@ -59,20 +62,12 @@ public record Notices(
         return outbox.obstacleTo(holdings.shardOf(owner));
     }
 
-    /** Posts one side of a movement, and sends the other. Held money leaves a shopper's balance or returns to it. */
-    void transfer(Party from, Entry.Builder own) {
-        Entry entry = own.setTimeMs(step.timeMs()).build();
-        byte[] owner = StorageKeys.owner(from);
-        postings.post(
-                owner,
-                postings.balanceOf(owner),
-                FlatEntry.of(entry),
-                entry.hasKey() ? Names.serial(entry.getKey().getText()).toByteArray() : null);
-        if (entry.hasCounterparty()) {
-            long amount = -entry.getChange() - entry.getHeldChange();
-            boolean held = entry.getHoldS() != 0;
-            own.clearKey().setCounterparty(from).setChange(held ? 0 : amount).setHeldChange(held ? amount : 0);
-            send(FlatNotice.of(StorageKeys.owner(entry.getCounterparty()), FlatEntry.of(own.build())));
+    /** Posts one side of a movement, and sends the other. */
+    void transfer(Owner from, Movement movement) {
+        postings.post(from, movement.ownEntry(out, step.timeMs()), movement.keySerial());
+        Owner to = movement.to();
+        if (to != null) {
+            send(FlatNotice.of(to, movement.othersEntry(out, step.timeMs(), from)));
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tallowpay.store.commands;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
@@ -14,26 +16,32 @@ import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.requests.Answers;
+import dev.tallowpay.store.requests.Movement;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.RequestChecks;
-import dev.tallowpay.store.table.StorageKeys;
 
 /** The writes that pay another party. Each is given the start of its entry, with its key and that key's serial. */
 public record Payments(Postings postings, Notices notices, Fences fences, Carts carts) {
     private static final long OPERATOR_FLOOR = -1_000_000_000_000_000L;
 
     Answer checkout(Party shopper, Checkout checkout, Entry.Builder entry) {
-        byte[] owner = StorageKeys.owner(shopper);
-        Party merchant = Names.merchant(checkout.getMerchant());
-        if (fences.stops(owner, StorageKeys.owner(merchant), checkout.getReservation())) {
-            return Answers.rejected(Rejection.Reason.RESERVATION_FENCED);
-        }
-        entry.addAllLines(checkout.getLinesList())
+        entry.setCounterparty(Names.merchant(checkout.getMerchant()))
+                .setChange(-RequestChecks.totalOf(checkout))
+                .addAllLines(checkout.getLinesList())
                 .setReference(checkout.getReference())
                 .setHoldS(checkout.getHoldS())
                 .setReservation(checkout.getReservation());
-        Answer answer = pay(shopper, merchant, RequestChecks.totalOf(checkout), entry);
-        if (checkout.getClearCart() && answer.getDecision().hasApplied()) {
-            carts.clear(owner);
+        return checkout(Owner.of(shopper), Movement.of(entry), checkout.getClearCart());
+    }
+
+    /** Nothing has changed unless the answer is that it was applied. */
+    Answer checkout(Owner shopper, Movement sale, boolean clearsCart) {
+        if (fences.stops(shopper.key(), requireNonNull(sale.to()).key(), sale.reservation())) {
+            return Answers.rejected(Rejection.Reason.RESERVATION_FENCED);
+        }
+        Answer answer = pay(shopper, sale);
+        if (clearsCart && answer.getDecision().hasApplied()) {
+            carts.clear(shopper.key());
         }
         return answer;
     }
@@ -69,20 +77,26 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
     }
 
     Answer bookLoss(Party account, long change, Entry.Builder entry) {
-        notices.transfer(account, entry.setKind(Entry.Kind.LOSS).setChange(change));
+        notices.transfer(
+                Owner.of(account), Movement.of(entry.setKind(Entry.Kind.LOSS).setChange(change)));
         return Answers.APPLIED;
     }
 
     private Answer pay(Party payer, Party payee, long amount, Entry.Builder entry) {
-        boolean issues = payer.hasOperator();
-        if (postings.balanceOf(StorageKeys.owner(payer)).amount() < (issues ? OPERATOR_FLOOR : 0) + amount) {
+        return pay(Owner.of(payer), Movement.of(entry.setCounterparty(payee).setChange(-amount)));
+    }
+
+    private Answer pay(Owner payer, Movement payment) {
+        boolean issues = payer.role() == Party.OPERATOR_FIELD_NUMBER;
+        if (postings.amountOf(payer) < (issues ? OPERATOR_FLOOR : 0) - payment.change()) {
             return Answers.declined(issues ? Decline.Reason.ISSUE_LIMIT_REACHED : Decline.Reason.INSUFFICIENT_FUNDS);
         }
-        Rejection.Reason obstacle = notices.obstacleTo(StorageKeys.owner(payee));
+        Rejection.Reason obstacle =
+                notices.obstacleTo(requireNonNull(payment.to()).key());
         if (obstacle != null) {
             return Answers.rejected(obstacle);
         }
-        notices.transfer(payer, entry.setCounterparty(payee).setChange(-amount));
+        notices.transfer(payer, payment);
         return Answers.APPLIED;
     }
 }

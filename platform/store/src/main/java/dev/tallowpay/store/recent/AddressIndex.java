@@ -23,13 +23,21 @@ final class AddressIndex {
 
     void add(long hash, int address) {
         if (++size > cells.length * 5L / 8) {
-            long[] old = cells;
-            cells = new long[2 * old.length];
-            Arrays.stream(old).filter(cell -> cell != 0).forEach(this::place);
+            grow();
         }
         waiting[waitingCount++] = cellOf(hash, address);
         if (waitingCount == waiting.length) {
             placeWaiting();
+        }
+    }
+
+    private void grow() {
+        long[] old = cells;
+        cells = new long[2 * old.length];
+        for (long cell : old) {
+            if (cell != 0) {
+                place(cell);
+            }
         }
     }
 

@@ -17,12 +17,16 @@ record Hasher(long seed) {
         byte[] bytes = name.array();
         int at = name.offset();
         int end = at + name.length();
-        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+        for (; at + Long.BYTES < end; at += Long.BYTES) {
             state = fold((long) WORD.get(bytes, at) ^ seed, state ^ other);
         }
         long rest = 0;
-        for (; at < end; at++) {
-            rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
+        if (name.length() >= Long.BYTES) {
+            rest = (long) WORD.get(bytes, end - Long.BYTES);
+        } else {
+            for (; at < end; at++) {
+                rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
+            }
         }
         return fold(fold(rest ^ seed, state ^ other), ODD);
     }

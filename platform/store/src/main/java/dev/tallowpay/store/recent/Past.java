@@ -17,6 +17,7 @@ import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.NotHere;
+import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.ArrayList;
@@ -43,18 +44,20 @@ public final class Past {
     }
 
     /**
-     * What sealed history has for a command: what the leader has logged, or the same by this replica's own search. That
-     * waits for the disk, so a leader leaves no command to it.
+     * Whether what the leader has logged with a command is all that sealed history has for it.
      *
      * @throws NotHere if the leader has searched too early for a slot that has just arrived
      */
-    public Recalled recalled(byte[] owner, OptionalLong searchedBefore, Recalled logged, Supplier<Recalled> search) {
-        if (searchedBefore.isPresent()) {
-            requireArrived(owner, searchedBefore.getAsLong());
-            if (searchedBefore.getAsLong() >= recent.oldest()) {
-                return logged;
-            }
+    public boolean isSearched(byte[] owner, OptionalLong searchedBefore) {
+        if (searchedBefore.isEmpty()) {
+            return false;
         }
+        requireArrived(owner, searchedBefore.getAsLong());
+        return searchedBefore.getAsLong() >= recent.oldest();
+    }
+
+    /** The same by this replica's own search. That waits for the disk, so a leader leaves no command to it. */
+    public Recalled search(byte[] owner, Supplier<Recalled> search) {
         while (history.searchableBefore() < holdings.arrivedBefore(StorageKeys.slot(owner))) {
             LockSupport.parkNanos(POLL_NANOS);
         }
@@ -78,6 +81,10 @@ public final class Past {
 
     /** The record of a key that is settled for good, if the recent segments have it; and else the sealed one. */
     public Recalled key(byte[] owner, byte[] serial, Recalled sealed) {
+        return recent.mayHaveKey(owner, serial) ? recentKey(owner, serial, sealed) : sealed;
+    }
+
+    private Recalled recentKey(byte[] owner, byte[] serial, Recalled sealed) {
         for (Segment segment : segmentsOf(owner)) {
             Item item = segment.withKey(owner, serial);
             if (item != null) {
@@ -160,7 +167,7 @@ public final class Past {
 
     private List<Item> withSerial(Party party, ByteString serial, Party counterparty) {
         byte[] owner = StorageKeys.owner(party);
-        Span other = party.hasShopper() ? Span.EMPTY : Span.of(StorageKeys.owner(counterparty));
+        Span other = party.hasShopper() ? Span.EMPTY : Parties.idOf(StorageKeys.owner(counterparty));
         List<Item> items = new ArrayList<>();
         segmentsOf(owner)
                 .forEach(segment -> segment.withSerial(owner, Span.of(serial.toByteArray()), other, items::add));

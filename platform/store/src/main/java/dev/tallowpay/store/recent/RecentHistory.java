@@ -9,12 +9,12 @@ import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.history.History;
-import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.table.StorageKeys;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +37,8 @@ public final class RecentHistory {
 
     private static final long SEAL_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
+    private final Hasher hasher = new Hasher(new SecureRandom().nextLong());
+    private final CRC32C checksum = new CRC32C();
     private final History history;
     private final GroupRecord.Builder group;
     private final PartFiles files;
@@ -55,13 +57,13 @@ public final class RecentHistory {
 
     public RecentHistory(Path folder, History history, GroupRecord.Builder group, Arena memory) throws IOException {
         this.memory = memory;
-        segments.add(new Segment(memory));
+        segments.add(new Segment(memory, hasher));
         this.history = history;
         this.group = group;
         files = new PartFiles(folder);
         files.load(group.getOpenPartsList(), open());
         for (String name : group.getSealedPartsList()) {
-            segments.add(new Segment(memory));
+            segments.add(new Segment(memory, hasher));
             files.load(name, segments.getLast());
         }
         neededFrom = group.getSearchedBefore();
@@ -82,14 +84,32 @@ public final class RecentHistory {
         if (open().messageBytes() == 0) {
             group.setOpenSinceMs(group.getTimeMs());
         }
-        CRC32C checksum = new CRC32C();
+        checksum.reset();
         checksum.update(owner);
         checksum.update(message.array(), message.offset(), message.length());
         group.setHistorySum(group.getHistorySum() + StorageKeys.spread((int) (checksum.getValue() + sequence)));
     }
 
-    public void prefetchKeys(List<FlatCheckout> checkouts) {
-        segments.forEach(segment -> segment.prefetchKeys(checkouts));
+    public long hashOfKey(byte[] owner, byte[] serial) {
+        return open().hashOfKey(owner, serial);
+    }
+
+    /** Takes what {@link #hashOfKey} gave. */
+    public void prefetchKeys(long[] hashes, int count) {
+        for (Segment segment : segments) {
+            segment.prefetchKeys(hashes, count);
+        }
+    }
+
+    /** It is seldom wrong, and never when it says no. */
+    boolean mayHaveKey(byte[] owner, byte[] serial) {
+        long hash = hashOfKey(owner, serial);
+        for (int i = 0; i < segments.size(); i++) {
+            if (segments.get(i).mayHaveKey(hash)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Call after each log entry. */
@@ -196,8 +216,10 @@ public final class RecentHistory {
     }
 
     private Segment emptySegment() {
-        Segment segment =
-                spare.stream().filter(one -> !saving.contains(one)).findFirst().orElseGet(() -> new Segment(memory));
+        Segment segment = spare.stream()
+                .filter(one -> !saving.contains(one))
+                .findFirst()
+                .orElseGet(() -> new Segment(memory, hasher));
         spare.remove(segment);
         segment.clear();
         return segment;

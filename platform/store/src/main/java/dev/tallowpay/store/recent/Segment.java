@@ -3,14 +3,11 @@ package dev.tallowpay.store.recent;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.history.segment.SlotHistory;
-import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
-import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -34,12 +31,8 @@ final class Segment {
     private final SlotOrder order = new SlotOrder();
     private int messageBytes;
 
-    Segment(Arena memory) {
-        this(memory, new SecureRandom().nextLong());
-    }
-
-    Segment(Arena memory, long seed) {
-        hasher = new Hasher(seed);
+    Segment(Arena memory, Hasher hasher) {
+        this.hasher = hasher;
         pages = new ItemPages(memory);
     }
 
@@ -63,22 +56,27 @@ final class Segment {
         long ofOwner = hashOf(owner);
         int address = append(owner, ofOwner, sequence, keySerial, entry.bytes());
         index.add(hashOf(ofOwner, sequence), address);
-        if (entry.serial().hasBytesOf(Span.of(keySerial)) && entry.kind() == Entry.Kind.ORDER_VALUE) {
+        if (entry.kind() == Entry.Kind.ORDER_VALUE && entry.serial().hasBytesOf(Span.of(keySerial))) {
             return;
         }
         // Shoppers may all choose the same key, and so the same serial.
         Span shopper = Parties.isShopper(owner) ? Span.EMPTY : entry.counterparty();
-        By by = isRefundWithStatus(entry) ? By.REFUND : By.SERIAL;
-        long hash = hasher.of(hashOf(ofOwner, by, entry.serial()), shopper);
-        int earlier = by == By.SERIAL
-                ? AddressIndex.NONE
-                : index.find(
-                        hash,
-                        at -> isAbout(pages.at(at), owner, entry.serial(), shopper)
-                                && isRefundWithStatus(pages.at(at).flatEntry()));
+        if (isRefundWithStatus(entry)) {
+            addRefund(owner, shopper, entry, address);
+        } else {
+            index.add(hasher.of(hashOf(ofOwner, By.SERIAL, entry.serial()), shopper), address);
+        }
+    }
+
+    private void addRefund(byte[] owner, Span shopper, FlatEntry refund, int address) {
+        long hash = hasher.of(hashOf(hashOf(owner), By.REFUND, refund.serial()), shopper);
+        int earlier = index.find(
+                hash,
+                at -> isAbout(pages.at(at), owner, refund.serial(), shopper)
+                        && isRefundWithStatus(pages.at(at).flatEntry()));
         if (earlier == AddressIndex.NONE) {
             index.add(hash, address);
-        } else if (pages.at(earlier).flatEntry().version() <= entry.version()) {
+        } else if (pages.at(earlier).flatEntry().version() <= refund.version()) {
             index.replace(hash, earlier, address);
         }
     }
@@ -94,24 +92,23 @@ final class Segment {
         }
     }
 
-    void prefetchKeys(List<FlatCheckout> checkouts) {
-        long[] hashes = new long[checkouts.size()];
-        Arrays.setAll(
-                hashes,
-                i -> hashOf(
-                        hashOf(checkouts.get(i).shopper()),
-                        By.KEY,
-                        Span.of(checkouts.get(i).serial())));
-        keys.prefetch(hashes, hashes.length);
+    /** The same in all segments that have one hasher. */
+    long hashOfKey(byte[] owner, byte[] serial) {
+        return hashOf(hashOf(owner), By.KEY, Span.of(serial));
+    }
+
+    void prefetchKeys(long[] hashes, int count) {
+        keys.prefetch(hashes, count);
+    }
+
+    boolean mayHaveKey(long hash) {
+        return keys.find(hash, _ -> true) != AddressIndex.NONE;
     }
 
     @Nullable
     Item withKey(byte[] owner, byte[] serial) {
         return find(
-                keys,
-                owner,
-                hashOf(hashOf(owner), By.KEY, Span.of(serial)),
-                item -> item.keySerial().hasBytesOf(Span.of(serial)));
+                keys, owner, hashOfKey(owner, serial), item -> item.keySerial().hasBytesOf(Span.of(serial)));
     }
 
     @Nullable
@@ -122,7 +119,7 @@ final class Segment {
     /**
      * Visits the owner's entries with this serial, but for refunds that a later one sums up. One may come twice.
      *
-     * @param shopper the key of their counterparty, unless the owner is a shopper itself
+     * @param shopper the id of their counterparty, unless the owner is a shopper itself
      */
     void withSerial(byte[] owner, Span serial, Span shopper, Consumer<Item> visitor) {
         IntPredicate visit = at -> {

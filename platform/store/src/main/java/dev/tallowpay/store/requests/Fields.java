@@ -1,28 +1,40 @@
 package dev.tallowpay.store.requests;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
-import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
- * A {@link FieldReader} for commands, which must never stop a replica: what is malformed is an {@link InvalidRequest}.
- * Its users switch on whole tags, and turn down any that they do not know.
+ * Reads a command's message where it lies. Its user asks for each field that it knows, in the order of their numbers, as
+ * protobuf writes them; one that is left over is malformed. Protobuf would merge two with one number, and so read another
+ * message than this does. A command must never stop a replica, so what is malformed is an {@link InvalidRequest}.
  */
 public final class Fields {
     static final int NUMBER = WireFormat.WIRETYPE_VARINT;
     static final int FIXED = WireFormat.WIRETYPE_FIXED64;
     static final int BYTES = WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
     /** A tag is a field's number times this, plus one of the above. */
     static final int TAG = 8;
 
-    private final FieldReader reader;
-    private int lastTag;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int VARINT_BITS = 7;
+    private static final int MORE = 1 << VARINT_BITS;
 
-    public Fields(Span message) {
-        reader = new FieldReader(message);
+    private final byte[] bytes;
+    private int at;
+    private int end;
+
+    Fields(Span message) {
+        bytes = message.array();
+        at = message.offset();
+        end = at + message.length();
     }
 
     public static InvalidRequest malformed() {
@@ -38,74 +50,136 @@ public final class Fields {
         }
     }
 
-    boolean next() {
-        try {
-            return reader.next();
-        } catch (IllegalStateException | IndexOutOfBoundsException e) {
-            throw malformed();
+    /** Whether this string, bytes or message field is next. If so, its content must be read next. */
+    boolean has(int field) {
+        return takes(field * TAG + BYTES);
+    }
+
+    /** Likewise for a number, which {@link #number()} then reads. */
+    boolean hasNumber(int field) {
+        return takes(field * TAG + NUMBER);
+    }
+
+    /** 0 unless it is next. */
+    long number(int field) {
+        return hasNumber(field) ? number() : 0;
+    }
+
+    long signed(int field) {
+        return CodedInputStream.decodeZigZag64(number(field));
+    }
+
+    long fixed(int field) {
+        int tag = field * TAG + FIXED;
+        if (!(tag < MORE ? takes(tag) : takesLong(tag))) {
+            return 0;
         }
-    }
-
-    /**
-     * Like {@link #next}, for fields that must be in order. Protobuf would merge two with one number, and so read another
-     * message than this does.
-     */
-    boolean nextInOrder(int repeatedTag) {
-        boolean more = next();
-        if (more && (tag() < lastTag || (tag() == lastTag && tag() != repeatedTag))) {
-            throw malformed();
-        }
-        lastTag = tag();
-        return more;
-    }
-
-    boolean nextInOrder() {
-        return nextInOrder(0);
-    }
-
-    int tag() {
-        return reader.tag();
+        check(end - at >= Long.BYTES);
+        at += Long.BYTES;
+        return (long) WORD.get(bytes, at - Long.BYTES);
     }
 
     long number() {
-        return reader.integer();
-    }
-
-    long signed() {
-        return reader.sint64();
+        return at < end && bytes[at] >= 0 ? bytes[at++] : longNumber();
     }
 
     Span bytes() {
-        return reader.span();
+        int length = length();
+        at += length;
+        return new Span(bytes, at - length, length);
+    }
+
+    void skip() {
+        int length = length();
+        at += length;
     }
 
     Span text() {
-        checkText();
-        return bytes();
+        int length = skipText();
+        return new Span(bytes, at - length, length);
     }
 
-    void checkText() {
-        if (!reader.isAscii()) {
-            checkUtf8(bytes());
+    /** Returns its length. */
+    int skipText() {
+        int length = length();
+        int all = 0;
+        for (int i = at; i < at + length; i++) {
+            all |= bytes[i];
         }
+        check(all >= 0 || isUtf8(length));
+        at += length;
+        return length;
     }
 
-    private static void checkUtf8(Span text) {
-        if (!UnsafeByteOperations.unsafeWrap(text.array(), text.offset(), text.length())
-                .isValidUtf8()) {
+    /** Goes into this message field, until {@link #leave} is given the result. */
+    int enter() {
+        int outer = end;
+        int length = length();
+        end = at + length;
+        return outer;
+    }
+
+    void leave(int outer) {
+        finish();
+        end = outer;
+    }
+
+    /** What has not been read of the present message. */
+    Span rest() {
+        return new Span(bytes, at, end - at);
+    }
+
+    boolean isAtEnd() {
+        return at == end;
+    }
+
+    void finish() {
+        check(isAtEnd());
+    }
+
+    static void check(boolean wellFormed) {
+        if (!wellFormed) {
             throw malformed();
         }
     }
 
-    /** Goes into this message field, until {@link #leave} is given the result. */
-    long enter() {
-        long outer = (long) lastTag << Integer.SIZE | reader.enter();
-        lastTag = 0;
-        return outer;
+    private boolean takes(int tag) {
+        if (at < end && bytes[at] == tag) {
+            at++;
+            return true;
+        }
+        return false;
     }
 
-    void leave(long outer) {
-        reader.leave((int) outer);
-        lastTag = (int) (outer >> Integer.SIZE);
+    /** A tag of two bytes. */
+    private boolean takesLong(int tag) {
+        if (end - at >= 2 && bytes[at] == (byte) (tag | MORE) && bytes[at + 1] == tag >>> VARINT_BITS) {
+            at += 2;
+            return true;
+        }
+        return false;
+    }
+
+    private int length() {
+        long length = number();
+        check(length >= 0 && length <= end - at);
+        return (int) length;
+    }
+
+    private long longNumber() {
+        long number = 0;
+        for (int shift = 0, i = at; shift < Long.SIZE && i < end; shift += VARINT_BITS) {
+            byte next = bytes[i++];
+            number |= (long) (next & (MORE - 1)) << shift;
+            if (next >= 0) {
+                at = i;
+                return number;
+            }
+        }
+        throw malformed();
+    }
+
+    private boolean isUtf8(int length) {
+        return UnsafeByteOperations.unsafeWrap(bytes, at, length).isValidUtf8();
     }
 }

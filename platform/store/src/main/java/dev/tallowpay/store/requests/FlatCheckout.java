@@ -1,10 +1,6 @@
 package dev.tallowpay.store.requests;
 
-import static dev.tallowpay.store.requests.Fields.BYTES;
-import static dev.tallowpay.store.requests.Fields.FIXED;
-import static dev.tallowpay.store.requests.Fields.NUMBER;
-import static dev.tallowpay.store.requests.Fields.TAG;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
@@ -23,9 +19,7 @@ import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -33,23 +27,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A valid request for a {@link Checkout}, read where it lies. Its lines and its key go into its entries as they are. */
 public final class FlatCheckout {
-    private static final int LINES = Checkout.LINES_FIELD_NUMBER * TAG + BYTES;
-    private static final int UUID_TAG = Text.UUID_FIELD_NUMBER * TAG + BYTES;
-    private static final int BASE64_TAG = Text.BASE64URL_FIELD_NUMBER * TAG + BYTES;
     private static final byte[] NONE = {};
+    private static final long NOT_SEARCHED = -1;
 
-    private final List<Span> lines = new ArrayList<>(2);
     private long openingCredit;
     private long afterMs;
-    private OptionalLong searchedBefore = OptionalLong.empty();
-    private byte[] shopper = NONE;
-    private byte[] merchant = NONE;
+    private long searchedBefore = NOT_SEARCHED;
+    private Owner shopper = Owner.NOBODY;
+    private Owner merchant = Owner.NOBODY;
     private Span key = Span.EMPTY;
-
     private Span requestId = Span.EMPTY;
-    private int textTag;
-    private Span text = Span.EMPTY;
     private byte[] serial = NONE;
+
+    /** The checkout's fields from its first line on. */
+    private Span lines = Span.EMPTY;
+
     private Span reference = Span.EMPTY;
     private long total;
     private long holdS;
@@ -63,11 +55,7 @@ public final class FlatCheckout {
     public static @Nullable FlatCheckout of(byte[] request) {
         try {
             FlatCheckout checkout = new FlatCheckout();
-            return checkout.readRequest(new Fields(Span.of(request)))
-                            && checkout.merchant.length > 0
-                            && checkout.textTag != 0
-                    ? checkout
-                    : null;
+            return checkout.readRequest(new Fields(Span.of(request))) ? checkout : null;
         } catch (InvalidRequest e) {
             return null;
         }
@@ -82,8 +70,8 @@ public final class FlatCheckout {
     }
 
     public boolean anySku(Predicate<Span> test) {
-        for (Span line : lines) {
-            if (test.test(FieldReader.spanOf(line, OrderLine.SKU_FIELD_NUMBER))) {
+        for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
+            if (test.test(FieldReader.spanOf(in.bytes(), OrderLine.SKU_FIELD_NUMBER))) {
                 return true;
             }
         }
@@ -91,15 +79,23 @@ public final class FlatCheckout {
     }
 
     public OptionalLong searchedBefore() {
-        return searchedBefore;
+        return searchedBefore == NOT_SEARCHED ? OptionalLong.empty() : OptionalLong.of(searchedBefore);
     }
 
     /** Its {@linkplain StorageKeys#owner key}, like the merchant's. */
     public byte[] shopper() {
-        return shopper;
+        return shopper.key();
     }
 
     public byte[] merchant() {
+        return merchant.key();
+    }
+
+    public Owner payer() {
+        return shopper;
+    }
+
+    public Owner payee() {
         return merchant;
     }
 
@@ -130,12 +126,19 @@ public final class FlatCheckout {
         return epoch;
     }
 
-    public FlatEntry shoppersEntry(FieldWriter out, long timeMs) {
-        return entry(out, timeMs, merchant, -total, 0, key);
-    }
-
-    public FlatEntry merchantsEntry(FieldWriter out, long timeMs) {
-        return entry(out, timeMs, shopper, holdS > 0 ? 0 : total, holdS > 0 ? total : 0, Span.EMPTY);
+    /** It is good until the writer is used again. */
+    public Movement movement(FieldWriter out) {
+        Span ownSerial = Span.of(serial());
+        out.span(Entry.SERIAL_FIELD_NUMBER, ownSerial);
+        for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
+            out.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
+        }
+        Span details = out.span(Entry.REFERENCE_FIELD_NUMBER, reference)
+                .integer(Entry.HOLD_S_FIELD_NUMBER, holdS)
+                .integer(Entry.RESERVATION_FIELD_NUMBER, reservation)
+                .lend();
+        return new Movement(
+                Entry.Kind.ORDER_VALUE, merchant, -total, 0, ownSerial, details, holdS, reservation, 0, key, serial);
     }
 
     /** The {@link Answer} once it is applied. */
@@ -148,160 +151,112 @@ public final class FlatCheckout {
                 .finish();
     }
 
-    private FlatEntry entry(
-            FieldWriter out, long timeMs, byte[] counterparty, long change, long heldChange, Span ownKey) {
-        Parties.write(out.sint64(Entry.TIME_MS_FIELD_NUMBER, timeMs), Entry.COUNTERPARTY_FIELD_NUMBER, counterparty)
-                .sint64(Entry.CHANGE_FIELD_NUMBER, change)
-                .sint64(Entry.HELD_CHANGE_FIELD_NUMBER, heldChange)
-                .span(Entry.SERIAL_FIELD_NUMBER, Span.of(serial()));
-        for (Span line : lines) {
-            out.presentSpan(Entry.LINES_FIELD_NUMBER, line);
-        }
-        byte[] bytes = out.span(Entry.REFERENCE_FIELD_NUMBER, reference)
-                .integer(Entry.HOLD_S_FIELD_NUMBER, holdS)
-                .integer(Entry.RESERVATION_FIELD_NUMBER, reservation)
-                .span(Entry.KEY_FIELD_NUMBER, ownKey)
-                .finish();
-        return new FlatEntry(
-                Span.of(bytes),
-                Entry.Kind.ORDER_VALUE,
-                timeMs,
-                Span.of(counterparty),
-                change,
-                heldChange,
-                Span.of(serial()),
-                holdS,
-                reservation,
-                0);
-    }
-
     private boolean readRequest(Fields in) {
-        while (in.nextInOrder()) {
-            switch (in.tag()) {
-                case Request.OPENING_CREDIT_FIELD_NUMBER * TAG + NUMBER ->
-                    openingCredit = RequestChecks.checkAmount(in.number());
-                case Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER -> afterMs = RequestChecks.checkTime(in.number());
-                case Request.COMMAND_FIELD_NUMBER * TAG + BYTES -> {
-                    boolean fits = in.number() <= StoreLimits.REQUEST_BYTES;
-                    long outer = in.enter();
-                    if (!fits
-                            || !in.next()
-                            || in.tag() != Command.WRITE_FIELD_NUMBER * TAG + BYTES
-                            || !readWrite(in)
-                            || in.next()) {
-                        return false;
-                    }
-                    in.leave(outer);
-                }
-                case Request.SEARCHED_BEFORE_FIELD_NUMBER * TAG + NUMBER ->
-                    searchedBefore = OptionalLong.of(in.number());
-                case Request.SERIAL_FIELD_NUMBER * TAG + BYTES ->
-                    serial = in.bytes().toByteArray();
-                default -> {
-                    return false;
-                }
-            }
+        openingCredit = RequestChecks.checkAmount(in.number(Request.OPENING_CREDIT_FIELD_NUMBER));
+        afterMs = RequestChecks.checkTime(in.number(Request.AFTER_MS_FIELD_NUMBER));
+        if (!in.has(Request.COMMAND_FIELD_NUMBER)) {
+            return false;
         }
-        return true;
+        int outer = in.enter();
+        if (in.rest().length() > StoreLimits.REQUEST_BYTES || !in.has(Command.WRITE_FIELD_NUMBER) || !readWrite(in)) {
+            return false;
+        }
+        in.leave(outer);
+        if (in.hasNumber(Request.SEARCHED_BEFORE_FIELD_NUMBER)) {
+            searchedBefore = in.number();
+            Fields.check(searchedBefore != NOT_SEARCHED);
+        }
+        if (in.has(Request.SERIAL_FIELD_NUMBER)) {
+            serial = in.bytes().toByteArray();
+        }
+        return in.isAtEnd();
     }
 
     private boolean readWrite(Fields in) {
-        long outer = in.enter();
-        while (in.nextInOrder()) {
-            switch (in.tag()) {
-                case Write.OWNER_FIELD_NUMBER * TAG + BYTES -> shopper = Parties.keyIn(in);
-                case Write.KEY_FIELD_NUMBER * TAG + BYTES -> readKey(in);
-                case Write.CHECKOUT_FIELD_NUMBER * TAG + BYTES -> readCheckout(in);
-                case Write.EPOCH_FIELD_NUMBER * TAG + FIXED -> epoch = in.number();
-                default -> {
-                    return false;
-                }
-            }
+        int outer = in.enter();
+        Fields.check(in.has(Write.OWNER_FIELD_NUMBER));
+        shopper = Parties.ownerIn(in);
+        Fields.check(in.has(Write.KEY_FIELD_NUMBER));
+        readKey(in);
+        if (shopper.role() != Party.SHOPPER_FIELD_NUMBER || !in.has(Write.CHECKOUT_FIELD_NUMBER)) {
+            return false;
         }
+        readCheckout(in);
+        epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
         in.leave(outer);
-        return shopper.length > 0 && Parties.isShopper(shopper);
+        return true;
     }
 
     private void readKey(Fields in) {
-        key = in.bytes();
-        long outer = in.enter();
-        while (in.nextInOrder()) {
-            switch (in.tag()) {
-                case Key.TEXT_FIELD_NUMBER * TAG + BYTES -> {
-                    long inKey = in.enter();
-                    textTag = checkText(in);
-                    text = in.bytes();
-                    in.leave(inKey);
-                }
-                case Key.FINGERPRINT_FIELD_NUMBER * TAG + BYTES -> {}
-                case Key.REQUEST_ID_FIELD_NUMBER * TAG + BYTES -> {
-                    requestId = in.bytes();
-                    long inKey = in.enter();
-                    checkText(in);
-                    in.leave(inKey);
-                }
-                default -> throw Fields.malformed();
-            }
+        int outer = in.enter();
+        key = in.rest();
+        Fields.check(in.has(Key.TEXT_FIELD_NUMBER));
+        checkText(in);
+        if (in.has(Key.FINGERPRINT_FIELD_NUMBER)) {
+            in.skip();
+        }
+        if (in.has(Key.REQUEST_ID_FIELD_NUMBER)) {
+            requestId = checkText(in);
         }
         in.leave(outer);
     }
 
-    /** Checks a {@link Text}, stays on its one field, and returns that field's tag. */
-    private static int checkText(Fields text) {
-        int tag = text.next() ? text.tag() : 0;
-        switch (tag) {
-            case UUID_TAG, BASE64_TAG -> {}
-            case Text.UTF8_FIELD_NUMBER * TAG + BYTES -> text.checkText();
-            default -> throw Fields.malformed();
+    /** Returns the {@link Text}. */
+    private static Span checkText(Fields in) {
+        int outer = in.enter();
+        Span text = in.rest();
+        if (in.has(Text.UUID_FIELD_NUMBER)) {
+            Fields.check(in.bytes().length() == RequestChecks.UUID_BYTES);
+        } else if (in.has(Text.BASE64URL_FIELD_NUMBER)) {
+            in.skip();
+        } else {
+            Fields.check(in.has(Text.UTF8_FIELD_NUMBER));
+            in.skipText();
         }
-        if ((tag == UUID_TAG && text.number() != RequestChecks.UUID_BYTES) || text.next()) {
-            throw Fields.malformed();
-        }
-        return tag;
+        in.leave(outer);
+        return text;
     }
 
     /** As {@link Names#spell} does, in UTF-8. */
     private byte[] spelling() {
-        if (textTag != UUID_TAG) {
-            return textTag == BASE64_TAG ? Base64.getUrlEncoder().encode(text.toByteArray()) : text.toByteArray();
+        Fields text = new Fields(FieldReader.spanOf(key, Key.TEXT_FIELD_NUMBER));
+        if (text.has(Text.UUID_FIELD_NUMBER)) {
+            Span uuid = text.bytes();
+            ByteBuffer bits = ByteBuffer.wrap(uuid.array(), uuid.offset(), uuid.length());
+            return new UUID(bits.getLong(), bits.getLong()).toString().getBytes(ISO_8859_1);
         }
-        ByteBuffer bits = ByteBuffer.wrap(text.array(), text.offset(), text.length());
-        return new UUID(bits.getLong(), bits.getLong()).toString().getBytes(UTF_8);
+        if (text.has(Text.BASE64URL_FIELD_NUMBER)) {
+            return Base64.getUrlEncoder().encode(text.bytes().toByteArray());
+        }
+        Fields.check(text.has(Text.UTF8_FIELD_NUMBER));
+        return text.bytes().toByteArray();
     }
 
     private void readCheckout(Fields in) {
-        long outer = in.enter();
-        while (in.nextInOrder(LINES)) {
-            switch (in.tag()) {
-                case Checkout.MERCHANT_FIELD_NUMBER * TAG + BYTES ->
-                    merchant = Parties.keyOf(Party.MERCHANT_FIELD_NUMBER, in.text());
-                case LINES -> {
-                    lines.add(in.bytes());
-                    total = RequestChecks.checkAmount(total + amountOf(in));
-                }
-                case Checkout.REFERENCE_FIELD_NUMBER * TAG + BYTES -> reference = in.text();
-                case Checkout.HOLD_S_FIELD_NUMBER * TAG + NUMBER -> holdS = Integer.toUnsignedLong((int) in.number());
-                case Checkout.CLEAR_CART_FIELD_NUMBER * TAG + NUMBER -> clearsCart = in.number() != 0;
-                case Checkout.RESERVATION_FIELD_NUMBER * TAG + NUMBER -> reservation = in.number();
-                default -> throw Fields.malformed();
-            }
+        int outer = in.enter();
+        Fields.check(in.has(Checkout.MERCHANT_FIELD_NUMBER));
+        merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text());
+        lines = in.rest();
+        while (in.has(Checkout.LINES_FIELD_NUMBER)) {
+            total = RequestChecks.checkAmount(total + amountOf(in));
         }
+        if (in.has(Checkout.REFERENCE_FIELD_NUMBER)) {
+            reference = in.text();
+        }
+        holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
+        clearsCart = in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0;
+        reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
         in.leave(outer);
     }
 
-    /** Checks the {@link OrderLine} that the reader stands on. */
+    /** Checks the {@link OrderLine} that is next. */
     static long amountOf(Fields line) {
-        long outer = line.enter();
-        int quantity = 0;
-        long price = 0;
-        while (line.nextInOrder()) {
-            switch (line.tag()) {
-                case OrderLine.SKU_FIELD_NUMBER * TAG + BYTES -> line.text();
-                case OrderLine.QUANTITY_FIELD_NUMBER * TAG + NUMBER -> quantity = (int) line.number();
-                case OrderLine.PRICE_FIELD_NUMBER * TAG + NUMBER -> price = line.number();
-                default -> throw Fields.malformed();
-            }
+        int outer = line.enter();
+        if (line.has(OrderLine.SKU_FIELD_NUMBER)) {
+            line.skipText();
         }
+        int quantity = (int) line.number(OrderLine.QUANTITY_FIELD_NUMBER);
+        long price = line.number(OrderLine.PRICE_FIELD_NUMBER);
         line.leave(outer);
         return RequestChecks.amountOf(quantity, price);
     }

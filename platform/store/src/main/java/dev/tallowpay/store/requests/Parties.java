@@ -1,16 +1,11 @@
 package dev.tallowpay.store.requests;
 
-import static dev.tallowpay.store.requests.Fields.BYTES;
-import static dev.tallowpay.store.requests.Fields.TAG;
-
 import dev.tallowpay.rpc.wire.FieldReader;
-import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.table.StorageKeys;
-import java.util.Arrays;
 import java.util.stream.Stream;
 
 /** Between a {@link Party} on the wire and its {@linkplain StorageKeys#owner key}, with no objects in between. */
@@ -23,35 +18,41 @@ public final class Parties {
 
     private Parties() {}
 
-    /** Of the field that the reader stands on. */
-    static byte[] keyIn(Fields in) {
-        long outer = in.enter();
-        byte[] key = keyOf(in);
+    /** Of the party that is next. */
+    static Owner ownerIn(Fields in) {
+        int outer = in.enter();
+        Owner owner = ownerOf(roleIn(in), in.text());
         in.leave(outer);
-        return key;
+        return owner;
     }
 
-    private static byte[] keyOf(Fields party) {
-        if (!party.next() || party.tag() % TAG != BYTES || party.tag() < TAG || party.tag() / TAG > PREFIXES.length) {
-            throw Fields.malformed();
-        }
-        byte[] key = keyOf(party.tag() / TAG, party.text());
-        if (party.next()) {
-            throw Fields.malformed();
-        }
-        return key;
+    /** Checks the party that is next. */
+    static Span idIn(Fields in) {
+        int outer = in.enter();
+        Span id = checked(roleIn(in), in.text());
+        in.leave(outer);
+        return id;
     }
 
-    static byte[] keyOf(int role, Span id) {
-        byte[] prefix = PREFIXES[role - 1].array();
-        byte[] subject = Arrays.copyOf(prefix, prefix.length + id.length());
-        id.copyTo(subject, prefix.length);
+    static Owner ownerOf(int role, Span id) {
+        return Owner.of(StorageKeys.owner(PREFIXES[role - 1], checked(role, id)), role);
+    }
+
+    private static int roleIn(Fields party) {
+        int role = 1;
+        while (!party.has(role)) {
+            Fields.check(++role <= PREFIXES.length);
+        }
+        return role;
+    }
+
+    private static Span checked(int role, Span id) {
         InvalidRequest.unless(
                 id.length() > 0
-                        && subject.length <= StoreLimits.OWNER_BYTES
-                        && (role != Party.OTHER_FIELD_NUMBER || roleOf(Span.of(subject)) == role),
+                        && PREFIXES[role - 1].length() + id.length() <= StoreLimits.OWNER_BYTES
+                        && (role != Party.OTHER_FIELD_NUMBER || roleOf(id) == role),
                 "an owner is empty, too long or misspelled");
-        return StorageKeys.owner(subject);
+        return id;
     }
 
     /** Of a serialized party that the store has taken. No bytes if there is none. */
@@ -62,7 +63,10 @@ public final class Parties {
 
     /** Throws {@link InvalidRequest} if it can be no owner. */
     public static byte[] keyOf(Party party) {
-        return keyOf(new Fields(Span.of(party.toByteArray())));
+        Fields in = new Fields(Span.of(party.toByteArray()));
+        Owner owner = ownerOf(roleIn(in), in.text());
+        in.finish();
+        return owner.key();
     }
 
     public static boolean isShopper(byte[] key) {
@@ -77,12 +81,6 @@ public final class Parties {
 
     public static Span idOf(Span subject, int role) {
         return subject.skip(PREFIXES[role - 1].length());
-    }
-
-    public static FieldWriter write(FieldWriter out, int field, byte[] key) {
-        Span subject = StorageKeys.subject(key);
-        int role = roleOf(subject);
-        return out.begin(field).presentSpan(role, idOf(subject, role)).end();
     }
 
     /** The number of its field in a party. */

@@ -4,11 +4,11 @@ import static dev.tallowpay.store.requests.Fields.BYTES;
 import static dev.tallowpay.store.requests.Fields.NUMBER;
 import static dev.tallowpay.store.requests.Fields.TAG;
 
+import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.MoveStep;
 import dev.tallowpay.store.api.v4.Request;
-import org.jspecify.annotations.Nullable;
 
 /** What the first fields of a serialized request say. One that is malformed says nothing. */
 public final class RequestHeads {
@@ -27,32 +27,33 @@ public final class RequestHeads {
 
     /** 0 if it is out of range, which makes the request invalid. */
     public static long afterMs(byte[] request) {
-        Fields field = find(new Fields(Span.of(request)), Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER);
-        return field != null && RequestChecks.isTime(field.number()) ? field.number() : 0;
+        FieldReader field = new FieldReader(Span.of(request));
+        return finds(field, Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER) && RequestChecks.isTime(field.integer())
+                ? field.integer()
+                : 0;
     }
 
     private static boolean has(byte[] request, int... path) {
-        Fields message = new Fields(Span.of(request));
+        FieldReader message = new FieldReader(Span.of(request));
         for (int number : path) {
-            Fields field = find(message, number * TAG + BYTES);
-            if (field == null) {
+            if (!finds(message, number * TAG + BYTES)) {
                 return false;
             }
-            field.enter();
+            message.enter();
         }
         return true;
     }
 
-    private static @Nullable Fields find(Fields in, int tag) {
+    private static boolean finds(FieldReader in, int tag) {
         try {
             while (in.next()) {
                 if (in.tag() == tag) {
-                    return in;
+                    return true;
                 }
             }
-            return null;
-        } catch (InvalidRequest malformed) {
-            return null;
+            return false;
+        } catch (IllegalStateException | IndexOutOfBoundsException malformed) {
+            return false;
         }
     }
 }

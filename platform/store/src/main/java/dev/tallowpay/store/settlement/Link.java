@@ -29,6 +29,10 @@ public final class Link {
 
     private Mark acknowledged;
     private int receivedChecksum;
+
+    /** The last send that was new here, until its checksum is needed. */
+    private @Nullable ByteString unsummed;
+
     private long epochTerm;
     private long comparedTerm;
 
@@ -86,7 +90,7 @@ public final class Link {
             forks.add(received.last());
         }
         received.add(epoch, sequence);
-        receivedChecksum = checksum(send);
+        unsummed = send;
     }
 
     /**
@@ -96,7 +100,7 @@ public final class Link {
     public void receiveAgain(long epoch, long sequence, ByteString send) {
         if (epoch == received.epoch()
                 && sequence == received.sequence()
-                && receivedChecksum != 0
+                && receivedChecksum() != 0
                 && receivedChecksum != checksum(send)) {
             forks.add(Mark.newBuilder()
                     .setEpoch(receivedChecksum)
@@ -104,6 +108,14 @@ public final class Link {
                     .build());
             receivedChecksum = checksum(send);
         }
+    }
+
+    private int receivedChecksum() {
+        if (unsummed != null) {
+            receivedChecksum = checksum(unsummed);
+            unsummed = null;
+        }
+        return receivedChecksum;
     }
 
     private static int checksum(ByteString send) {
@@ -190,6 +202,7 @@ public final class Link {
             unmet.getReceivedList().forEach(sent::writeOff);
             unmet = null;
             receivedChecksum = 0;
+            unsummed = null;
             epochTerm = 0;
             comparedTerm = 0;
         }
@@ -199,7 +212,7 @@ public final class Link {
         LinkRecord.Builder record = LinkRecord.newBuilder()
                 .setRecollection(recollection().toByteString())
                 .setLastSent(sent.last().toByteString())
-                .setReceivedCrc32C(receivedChecksum)
+                .setReceivedCrc32C(receivedChecksum())
                 .setResumedAfter(resumedAfter)
                 .setEpochTerm(epochTerm)
                 .setPassedOnThrough(passedOnThrough)

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.settlement;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Notice;
 import dev.tallowpay.store.cold.Fetch;
@@ -74,7 +75,7 @@ final class OutboxStream {
                 Fetch.Kind.RECORD, () -> feed.fetch(acknowledgedHint, pages * StoreLimits.PAGE_ITEMS, _ -> {}));
     }
 
-    void add(ByteString send) {
+    void add(Span send) {
         feed.append(send);
     }
 

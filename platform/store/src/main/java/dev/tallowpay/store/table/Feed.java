@@ -1,6 +1,7 @@
 package dev.tallowpay.store.table;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.ChunkRecord;
 import dev.tallowpay.store.api.v4.FeedRecord;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * A gapless list with positions from 1, appended to at one end and perhaps trimmed at the other.
  *
- * <p>The newest entries live in the feed's own record, and older ones are sealed into chunks. So most
+ * <p>The newest entries live in memory and in the feed's own record, and older ones are sealed into chunks. So most
  * appends cost no row of their own, and an entry that is trimmed soon never reaches a chunk. Where
  * chunks begin and end may differ between replicas; nothing that is read depends on it.
  */
@@ -26,7 +27,8 @@ public final class Feed {
     /** Where the latest chunks end, after where the one before them does. Those are found without a scan. */
     private final NavigableSet<Long> recentEnds = new TreeSet<>();
 
-    private OpenChunk newest;
+    private final OpenChunk newest;
+    private int heldBytes;
     private long length;
     private long trimmedThrough;
 
@@ -34,7 +36,7 @@ public final class Feed {
         this.chunks = chunks;
         this.prefix = prefix;
         this.chunkBytes = chunkBytes;
-        this.newest = new OpenChunk(stored.getNewest(), stored.getNewestCount());
+        this.newest = new OpenChunk(stored.getNewest());
         this.length = stored.getLength();
         this.trimmedThrough = stored.getTrimmedThrough();
     }
@@ -47,23 +49,38 @@ public final class Feed {
         return trimmedThrough;
     }
 
-    public void append(ByteString entry) {
-        newest.add(entry);
-        length++;
-        sealIfOver(chunkBytes);
+    /** So much of its newest entries may stay in memory until it is saved. */
+    void hold(int bytes) {
+        heldBytes = bytes;
     }
 
-    public void sealIfOver(int bytes) {
-        if (newest.sizeBytes() > bytes) {
-            if (recentEnds.isEmpty()) {
-                recentEnds.add(sealedThrough());
-            } else if (recentEnds.size() > RECENT_CHUNKS) {
-                recentEnds.removeFirst();
-            }
-            recentEnds.add(length);
-            chunks.put(StorageKeys.chunk(prefix, length), newest.toBytes().toByteArray());
-            newest = new OpenChunk();
+    public void append(ByteString entry) {
+        append(Span.of(entry.toByteArray()));
+    }
+
+    public void append(Span entry) {
+        newest.add(entry);
+        length++;
+        sealWhileOver(Math.max(heldBytes, chunkBytes));
+    }
+
+    private void sealWhileOver(int bytes) {
+        while (newest.sizeBytes() > bytes) {
+            sealChunk();
         }
+    }
+
+    private void sealChunk() {
+        if (recentEnds.isEmpty()) {
+            recentEnds.add(sealedThrough());
+        } else if (recentEnds.size() > RECENT_CHUNKS) {
+            recentEnds.removeFirst();
+        }
+        int count = newest.countOver(chunkBytes);
+        long end = sealedThrough() + count;
+        recentEnds.add(end);
+        chunks.put(StorageKeys.chunk(prefix, end), newest.fields(0, count).toByteArray());
+        newest.dropFirst(count);
     }
 
     /** One page of the entries after a position, which must not be before the trimmed ones end. */
@@ -87,8 +104,9 @@ public final class Feed {
                 return !page.isFull();
             });
         }
-        if (!page.isFull()) {
-            fill(page, newest.entries(), length, after);
+        for (int i = (int) Math.max(0, after - sealedThrough()); i < newest.count() && !page.isFull(); i++) {
+            ByteString entry = newest.entry(i);
+            page.add(entry, entry.size());
         }
     }
 
@@ -102,16 +120,18 @@ public final class Feed {
             deleteChunks(through);
         }
         if (through > sealedThrough) {
-            newest = newest.withoutFirst((int) (through - sealedThrough));
+            newest.dropFirst((int) (through - sealedThrough));
         }
         trimmedThrough = through;
     }
 
-    public FeedRecord toRecord() {
+    /** It first seals what the record has no room for. */
+    FeedRecord save() {
+        sealWhileOver(chunkBytes);
         return FeedRecord.newBuilder()
                 .setLength(length)
                 .setTrimmedThrough(trimmedThrough)
-                .setNewest(newest.toBytes())
+                .setNewest(ByteString.copyFrom(newest.fields(0, newest.count()).toByteArray()))
                 .setNewestCount(newest.count())
                 .build();
     }
@@ -151,7 +171,7 @@ public final class Feed {
         spent.forEach(chunks::delete);
     }
 
-    public static void fill(Page<ByteString> page, List<ByteString> entries, long lastPosition, long after) {
+    private static void fill(Page<ByteString> page, List<ByteString> entries, long lastPosition, long after) {
         int first = (int) Math.max(0, entries.size() - (lastPosition - after));
         for (int i = first; i < entries.size() && !page.isFull(); i++) {
             page.add(entries.get(i), entries.get(i).size());

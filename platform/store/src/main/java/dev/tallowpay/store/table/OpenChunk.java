@@ -1,31 +1,34 @@
 package dev.tallowpay.store.table;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.ChunkRecord;
-import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 
-/** The newest entries of a feed, kept as a serialized ChunkRecord, so that adding one parses none. */
+/**
+ * The newest entries of a feed, end to end as in a serialized ChunkRecord. Adding, reading and dropping them parses none.
+ */
 final class OpenChunk {
     private static final int FIELD = ChunkRecord.ENTRIES_FIELD_NUMBER;
 
-    /** Only ever written past {@link #size}, so {@link #toBytes} can share it. */
-    private byte[] bytes;
+    private final FieldWriter writer = new FieldWriter();
 
-    private int size;
+    /** Only ever written past the last entry, so what is read can share it. */
+    private byte[] bytes = {};
+
+    /** Where each entry's field begins, from {@link #first} on, and then where the last ends. */
+    private int[] starts = {0};
+
+    private int first;
     private int count;
 
-    OpenChunk() {
-        this(ByteString.EMPTY, 0);
-    }
-
-    OpenChunk(ByteString stored, int count) {
-        this.bytes = stored.toByteArray();
-        this.size = bytes.length;
-        this.count = count;
+    OpenChunk(ByteString stored) {
+        for (FieldReader in = new FieldReader(Span.of(stored.toByteArray())); in.next(); ) {
+            add(in.span());
+        }
     }
 
     int count() {
@@ -33,36 +36,48 @@ final class OpenChunk {
     }
 
     int sizeBytes() {
-        return size;
+        return starts[first + count] - starts[first];
     }
 
-    void add(ByteString entry) {
-        int added = CodedOutputStream.computeBytesSize(FIELD, entry);
-        if (size + added > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + added, size + size / 2));
+    void add(Span entry) {
+        Span field = writer.presentSpan(FIELD, entry).lend();
+        if (starts[first + count] + field.length() > bytes.length || first + count + 1 == starts.length) {
+            moveWithRoomFor(field.length());
         }
-        try {
-            CodedOutputStream.newInstance(bytes, size, added).writeBytes(FIELD, entry);
-        } catch (IOException e) {
-            throw new IllegalStateException("the entry's size was miscounted", e);
-        }
-        size += added;
+        starts[first + count + 1] = field.copyTo(bytes, starts[first + count]);
         count++;
     }
 
-    List<ByteString> entries() {
-        return Records.parse(ChunkRecord.parser(), toBytes()).getEntriesList();
+    ByteString entry(int number) {
+        Span entry = FieldReader.spanOf(fields(number, number + 1), FIELD);
+        return UnsafeByteOperations.unsafeWrap(bytes, entry.offset(), entry.length());
     }
 
-    OpenChunk withoutFirst(int dropped) {
-        OpenChunk rest = new OpenChunk();
-        if (dropped < count) {
-            entries().subList(dropped, count).forEach(rest::add);
+    /** How many of the first entries it takes to have over so many bytes. There must be enough. */
+    int countOver(int size) {
+        int found = Arrays.binarySearch(starts, first, first + count + 1, starts[first] + size + 1);
+        return (found < 0 ? -found - 1 : found) - first;
+    }
+
+    /** Some of its entries, as a ChunkRecord. */
+    Span fields(int from, int to) {
+        return new Span(bytes, starts[first + from], starts[first + to] - starts[first + from]);
+    }
+
+    void dropFirst(int dropped) {
+        first += dropped;
+        count -= dropped;
+    }
+
+    private void moveWithRoomFor(int added) {
+        byte[] movedBytes = new byte[2 * (sizeBytes() + added)];
+        fields(0, count).copyTo(movedBytes, 0);
+        int[] movedStarts = new int[2 * (count + 2)];
+        for (int i = 0; i <= count; i++) {
+            movedStarts[i] = starts[first + i] - starts[first];
         }
-        return rest;
-    }
-
-    ByteString toBytes() {
-        return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+        bytes = movedBytes;
+        starts = movedStarts;
+        first = 0;
     }
 }

@@ -6,8 +6,10 @@ import java.util.List;
 
 /** The feeds that belong to the shard itself. They stay in memory, and are saved when they have moved. */
 public final class ShardFeeds {
-    /** Large enough that a reader who keeps up is served from memory. */
     private static final int CHUNK_BYTES = 32 * 1024;
+
+    /** For all feeds. Credits that are acknowledged in the usual time then never become rows. */
+    private static final int HELD_BYTES = 4 << 20;
 
     private static final class Tracked {
         final byte[] key;
@@ -39,13 +41,14 @@ public final class ShardFeeds {
                 stored == null ? FeedRecord.getDefaultInstance() : Records.parse(FeedRecord.parser(), stored);
         Feed feed = new Feed(table, key, CHUNK_BYTES, record);
         feeds.add(new Tracked(key, feed));
+        feeds.forEach(tracked -> tracked.feed.hold(HELD_BYTES / feeds.size()));
         return feed;
     }
 
     public void save() {
         for (Tracked tracked : feeds) {
             if (tracked.progress() != tracked.savedProgress) {
-                table.put(tracked.key, tracked.feed.toRecord().toByteArray());
+                table.put(tracked.key, tracked.feed.save().toByteArray());
                 tracked.savedProgress = tracked.progress();
             }
         }

@@ -140,13 +140,18 @@ public final class StorageKeys {
 
     /** The key of an owner's account, from which its other keys are made. */
     public static byte[] owner(byte[] name) {
-        byte[] key = new byte[KIND_AT + 2 + name.length];
-        int slot = Placement.slotOf(name);
+        return owner(Span.EMPTY, Span.of(name));
+    }
+
+    /** From the two parts of its subject. */
+    public static byte[] owner(Span role, Span id) {
+        int length = role.length() + id.length();
+        byte[] key = new byte[SUBJECT_AT + length];
+        id.copyTo(key, role.copyTo(key, SUBJECT_AT));
+        int slot = Placement.slotOf(key, SUBJECT_AT, length);
         key[0] = (byte) (slot >>> Byte.SIZE);
         key[1] = (byte) slot;
-
-        key[KIND_AT + 1] = (byte) name.length;
-        System.arraycopy(name, 0, key, KIND_AT + 2, name.length);
+        key[KIND_AT + 1] = (byte) length;
         return key;
     }
 

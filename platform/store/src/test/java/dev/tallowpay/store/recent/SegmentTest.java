@@ -28,7 +28,7 @@ class SegmentTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 0x5DEECE66D1234567L})
     void noAnswerDependsOnAHash(long seed) {
-        Segment segment = new Segment(Arena.ofAuto(), seed);
+        Segment segment = new Segment(Arena.ofAuto(), new Hasher(seed));
         List<Party> shoppers = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> Names.shopper("s" + i))
                 .filter(shopper -> Names.slotOf(shopper) == SLOT)

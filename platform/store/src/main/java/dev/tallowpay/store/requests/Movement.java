@@ -26,25 +26,30 @@ public record Movement(
         long version,
         Span key,
         byte @Nullable [] keySerial) {
-    /** From the entry of the party that makes it, whose time does not matter. */
+    /**
+     * From the entry of the party that makes it, whose time does not matter.
+     *
+     * @throws InvalidRequest if it has a field that no entry may have
+     */
     public static Movement of(Entry.Builder own) {
-        Entry.Builder details = own.clone()
+        FlatEntry details = FlatEntry.of(own.clone()
                 .clearKind()
                 .clearTimeMs()
                 .clearCounterparty()
                 .clearChange()
                 .clearHeldChange()
-                .clearKey();
+                .clearKey()
+                .build());
         return new Movement(
                 own.getKindValue(),
                 own.hasCounterparty() ? Owner.of(own.getCounterparty()) : null,
                 own.getChange(),
                 own.getHeldChange(),
-                Span.of(own.getSerial().toByteArray()),
-                Span.of(details.build().toByteArray()),
-                Integer.toUnsignedLong(own.getHoldS()),
-                own.getReservation(),
-                own.getStatus().getVersion(),
+                details.serial(),
+                details.bytes(),
+                details.holdS(),
+                details.reservation(),
+                details.version(),
                 Span.of(own.getKey().toByteArray()),
                 own.hasKey() ? Names.serial(own.getKey().getText()).toByteArray() : null);
     }

@@ -10,6 +10,7 @@ import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.LogEntry;
+import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.StateFolder;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
@@ -245,8 +246,8 @@ public final class ConvertingStateMachine implements StateMachine {
     }
 
     @Override
-    public byte[] prepare(byte[] command, boolean fetchRows) {
-        return next.prepare(command, fetchRows);
+    public List<Prepared> prepare(List<byte[]> commands, boolean fetchRows) {
+        return next.prepare(commands, fetchRows);
     }
 
     @Override

@@ -17,11 +17,13 @@ import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.rows.Accounts;
 import dev.tallowpay.store.rows.ExpiringKeys;
 import dev.tallowpay.store.rows.Rows;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +34,40 @@ import java.util.Set;
  * and never changes an answer.
  */
 public record CommandFetches(
-        Rows rows, Holdings holdings, ExpiringKeys keys, OpenHolds holds, Upkeep upkeep, Moves moves) {
+        Rows rows,
+        Accounts accounts,
+        Holdings holdings,
+        ExpiringKeys keys,
+        OpenHolds holds,
+        Upkeep upkeep,
+        Moves moves) {
+    /** The places in the list of those for which {@link #of} may give any. Their misses of the cache overlap. */
+    public BitSet mayHaveAnyFor(List<FlatCheckout> checkouts) {
+        int count = checkouts.size();
+        long[] keyRows = new long[count];
+        long[] owners = new long[2 * count];
+        for (int i = 0; i < count; i++) {
+            FlatCheckout checkout = checkouts.get(i);
+            keyRows[i] = StorageKeys.hash(ExpiringKeys.rowOf(checkout.shopper(), checkout.serial()));
+            owners[i] = checkout.payer().hash();
+            owners[count + i] =
+                    holdings.mayHold(checkout.merchant()) ? checkout.payee().hash() : owners[i];
+        }
+        boolean[] used = new boolean[count];
+        boolean[] cold = new boolean[owners.length];
+        rows.mayExist(keyRows, count, used);
+        accounts.mayBeOnDisk(owners, owners.length, cold);
+
+        BitSet any = new BitSet(count);
+        for (int i = 0; i < count; i++) {
+            FlatCheckout checkout = checkouts.get(i);
+            if (used[i] || cold[i] || cold[count + i] || checkout.reservation() != 0 || checkout.clearsCart()) {
+                any.set(i);
+            }
+        }
+        return any;
+    }
+
     public List<Fetch> of(FlatCheckout checkout) {
         List<Fetch> fetches = new ArrayList<>(0);
         key(checkout.shopper(), checkout.serial(), fetches);

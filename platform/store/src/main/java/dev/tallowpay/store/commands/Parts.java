@@ -115,7 +115,7 @@ public final class Parts {
                     published.voidCopies();
                 });
         upkeep = new Upkeep(holds, reservations, keys.expiring(), unloading, step);
-        fetches = new CommandFetches(rows, holdings, keys.expiring(), openHolds, upkeep, moves);
+        fetches = new CommandFetches(rows, accounts, holdings, keys.expiring(), openHolds, upkeep, moves);
     }
 
     /** Part of an old copy of slots, whose limited products are therefore in doubt. */

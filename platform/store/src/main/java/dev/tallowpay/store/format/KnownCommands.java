@@ -167,25 +167,27 @@ public final class KnownCommands {
     /** The first thing in a command that the format does not have. */
     public Optional<String> unknownIn(byte[] command, int format) {
         try {
-            return Optional.ofNullable(unknownIn(request, Span.of(command), format));
+            return Optional.ofNullable(unknownIn(request, new FieldReader(Span.of(command)), format));
         } catch (IllegalStateException | IndexOutOfBoundsException e) {
             return Optional.of("malformed protobuf");
         }
     }
 
     /** No listed message contains itself, so the depth is bounded. */
-    private static @Nullable String unknownIn(Type type, Span message, int format) {
-        for (FieldReader field = new FieldReader(message); field.next(); ) {
+    private static @Nullable String unknownIn(Type type, FieldReader field, int format) {
+        while (field.next()) {
             Member member = type.memberIn(format, field.number());
             if (member == null || member.wireType() != WireFormat.getTagWireType(field.tag())) {
                 return "field " + field.number() + " of " + type.name;
             }
             Type contents = member.contents();
             if (contents != null && member.wireType() == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-                String unknown = unknownIn(contents, field.span(), format);
+                int outer = field.enter();
+                String unknown = unknownIn(contents, field, format);
                 if (unknown != null) {
                     return unknown;
                 }
+                field.leave(outer);
             } else if (contents != null && contents.memberIn(format, field.integer()) == null) {
                 return "value " + field.integer() + " of " + contents.name;
             }

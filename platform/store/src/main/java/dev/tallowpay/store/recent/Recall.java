@@ -2,6 +2,7 @@ package dev.tallowpay.store.recent;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Command;
@@ -14,21 +15,33 @@ import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.SealedOrder;
+import dev.tallowpay.store.history.SoughtKey;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.table.StorageKeys;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Searches sealed history for what a command needs. Any thread may, and none waits: it throws {@link NotInMemory}. */
 public record Recall(History history) {
+    /** The places in the list of those for which {@link #of} may find anything. Their misses of the cache overlap. */
+    public BitSet mayHaveKeysOf(List<FlatCheckout> checkouts) {
+        List<SoughtKey> keys = new ArrayList<>(checkouts.size());
+        for (FlatCheckout checkout : checkouts) {
+            byte[] shopper = checkout.shopper();
+            keys.add(
+                    new SoughtKey(StorageKeys.slot(shopper), StorageKeys.subject(shopper), Span.of(checkout.serial())));
+        }
+        return history.mayHaveKeys(keys);
+    }
+
     public Recalled of(FlatCheckout checkout) {
-        byte[] shopper = checkout.shopper();
-        return history.mayHaveKey(
-                        StorageKeys.slot(shopper), StorageKeys.subject(shopper).toByteArray(), checkout.serial())
-                ? history.key(Names.shopper(Parties.idOf(shopper).text()), checkout.keyText())
-                : Recalled.getDefaultInstance();
+        return mayHaveKeysOf(List.of(checkout)).isEmpty()
+                ? Recalled.getDefaultInstance()
+                : history.key(Names.shopper(Parties.idOf(checkout.shopper()).text()), checkout.keyText());
     }
 
     public Recalled of(Command command) {

@@ -15,6 +15,7 @@ import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.parity.ParityFiles;
 import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.table.StorageException;
@@ -132,8 +133,8 @@ final class Applier {
     }
 
     /** Does not wait for the thread. */
-    byte[] prepare(byte[] command, boolean fetchRows) {
-        return state.prepare(command, fetchRows);
+    List<Prepared> prepare(List<byte[]> commands, boolean fetchRows) {
+        return state.prepare(commands, fetchRows);
     }
 
     Progress progress() {

@@ -9,9 +9,12 @@ import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
-import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.requests.RequestHeads;
+import dev.tallowpay.store.state.Prepared;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
     /** An entry that ends with the largest write must still fit into a message. */
     private static final int MAX_WRITE_BYTES = Messenger.MAX_BYTES / 2;
+
+    /** Few enough that all they read stays in the processor's cache. */
+    private static final int SEARCHED_TOGETHER = 64;
 
     private final Raft raft;
     private final Applier applier;
@@ -29,6 +35,9 @@ final class Intake {
     private final RoundSpacing spacing;
     private final Loop loop;
     private final Runnable wake;
+
+    /** Writes of this turn that have yet to be searched for. */
+    private List<Request> arrived = new ArrayList<>();
 
     /** The term that the requests in progress belong to, or 0. */
     private long ledTerm;
@@ -90,7 +99,10 @@ final class Intake {
         } else {
             gathered++;
             if (write) {
-                write(request);
+                arrived.add(request);
+                if (arrived.size() == SEARCHED_TOGETHER) {
+                    searchArrived();
+                }
             } else {
                 reads.add(request);
             }
@@ -107,13 +119,30 @@ final class Intake {
         wake.run();
     }
 
+    private void searchArrived() {
+        if (!arrived.isEmpty()) {
+            // A reply can bring another request at once.
+            List<Request> these = arrived;
+            arrived = new ArrayList<>();
+            if (open()) {
+                search(these, true);
+            } else {
+                these.forEach(write -> backlog.refuse(write, Cause.UNAVAILABLE));
+            }
+        }
+    }
+
     /** Entries are applied in order, so a write that would wait for the disk does that before it enters the log. */
-    private void write(Request write) {
-        try {
-            writes.add(write.loggedAs(applier.prepare(write.body(), !write.wasSetAside())));
-        } catch (NotInMemory e) {
-            if (write.fetchesLeft() > 0) {
-                cold.await(write, true, e.fetches(), this::write);
+    private void search(List<Request> these, boolean fetchRows) {
+        List<byte[]> commands = new ArrayList<>(these.size());
+        these.forEach(write -> commands.add(write.body()));
+        List<Prepared> prepared = applier.prepare(commands, fetchRows);
+        for (int i = 0; i < these.size(); i++) {
+            Request write = these.get(i);
+            if (prepared.get(i) instanceof Prepared.Ready ready) {
+                writes.add(write, ready);
+            } else if (prepared.get(i) instanceof Prepared.Cold(List<Fetch> fetches) && write.fetchesLeft() > 0) {
+                cold.await(write, true, fetches, fetched -> search(List.of(fetched), false));
             } else {
                 backlog.refuse(write, Cause.UNAVAILABLE);
             }
@@ -134,6 +163,7 @@ final class Intake {
     }
 
     void startRound() {
+        searchArrived();
         writes.refuseExpired(loop.nanos());
         Applier.Progress progress = applier.progress();
         if (clock == null && raft.serving() && progress.applied().index() >= raft.openingIndex()) {

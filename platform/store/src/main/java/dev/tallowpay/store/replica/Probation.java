@@ -69,7 +69,7 @@ final class Probation implements Service {
         if (trust.passesNewKeys()
                 && !withholdsPrices(call)
                 && !Arrays.equals(call.body(), ACCEPTANCE)
-                && !(RequestHeads.isDelivery(call.body()) && host.agreement().lostHistory())) {
+                && !(host.agreement().lostHistory() && RequestHeads.isDelivery(call.body()))) {
             replica.call(call, done);
             return;
         }

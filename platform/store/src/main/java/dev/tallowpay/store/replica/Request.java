@@ -24,10 +24,6 @@ record Request(Call call, Consumer<Reply> done, byte[] body, int fetchesLeft) {
         return new Request(call, done, body, fetchesLeft - (failed ? MOST_FETCHES / 2 : 1));
     }
 
-    boolean wasSetAside() {
-        return fetchesLeft < MOST_FETCHES;
-    }
-
     Request loggedAs(byte[] command) {
         return new Request(call, done, command, fetchesLeft);
     }

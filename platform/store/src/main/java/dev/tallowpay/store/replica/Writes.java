@@ -11,6 +11,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.format.FormatGate;
+import dev.tallowpay.store.state.Prepared;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,13 +62,13 @@ final class Writes {
         this.metrics = metrics;
     }
 
-    void add(Request write) {
-        Optional<String> objection = gate.objectionTo(write.body());
+    void add(Request write, Prepared.Ready ready) {
+        Optional<String> objection = ready.inEveryFormat() ? Optional.empty() : gate.objectionTo(ready.command());
         if (objection.isPresent()) {
             Answer invalid = Answer.newBuilder().setInvalid(objection.get()).build();
             backlog.reply(write, new Reply.Answer(invalid.toByteArray()));
         } else {
-            waiting.addLast(write);
+            waiting.addLast(write.loggedAs(ready.command()));
             waitingBytes += write.bytes();
         }
     }

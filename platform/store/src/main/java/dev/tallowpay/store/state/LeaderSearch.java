@@ -1,6 +1,6 @@
 package dev.tallowpay.store.state;
 
-import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.GroupRecord;
@@ -17,7 +17,10 @@ import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.RequestChecks;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader finds out about commands before it logs them, so that applying waits for no disk. For any thread. */
@@ -32,37 +35,77 @@ final class LeaderSearch {
         this.record = record;
     }
 
-    byte[] prepare(byte[] command, boolean fetchRows) {
-        Request.Builder found = Request.newBuilder().setSearchedBefore(recent.searchableBefore());
-        Recalled recalled = Recalled.getDefaultInstance();
-        List<Fetch> fetches = new ArrayList<>(0);
+    List<Prepared> prepare(List<byte[]> commands, boolean fetchRows) {
+        long searchedBefore;
         try {
-            FlatCheckout checkout = FlatCheckout.of(command);
+            searchedBefore = recent.searchableBefore();
+        } catch (NotInMemory e) {
+            return Collections.nCopies(commands.size(), new Prepared.Cold(e.fetches()));
+        }
+        @Nullable FlatCheckout[] flat = new FlatCheckout[commands.size()];
+        List<FlatCheckout> checkouts = new ArrayList<>(flat.length);
+        for (int i = 0; i < flat.length; i++) {
+            FlatCheckout checkout = FlatCheckout.of(commands.get(i));
+            flat[i] = checkout;
+            if (checkout != null) {
+                checkouts.add(checkout);
+            }
+        }
+        BitSet maybeSealed = parts.recall.mayHaveKeysOf(checkouts);
+        BitSet maybeCold = fetchRows ? parts.fetches.mayHaveAnyFor(checkouts) : new BitSet();
+
+        List<Prepared> prepared = new ArrayList<>(flat.length);
+        FieldWriter out = new FieldWriter();
+        int nth = 0;
+        for (int i = 0; i < flat.length; i++) {
+            boolean other = flat[i] == null;
+            boolean looksForRows = other ? fetchRows : maybeCold.get(nth);
+            boolean recalls = other || maybeSealed.get(nth);
+            prepared.add(prepare(commands.get(i), flat[i], looksForRows, recalls, searchedBefore, out));
+            nth += other ? 0 : 1;
+        }
+        return prepared;
+    }
+
+    private Prepared prepare(
+            byte[] command,
+            @Nullable FlatCheckout checkout,
+            boolean looksForRows,
+            boolean recalls,
+            long searchedBefore,
+            FieldWriter out) {
+        List<Fetch> fetches = List.of();
+        Span recalled = Span.EMPTY;
+        Span serial = Span.EMPTY;
+        long roomBytes = 0;
+        try {
             Command parsed =
                     checkout == null ? RequestChecks.parse(command).getCommand() : Command.getDefaultInstance();
-            if (fetchRows) {
-                fetches.addAll(fetchesFor(checkout, parsed));
+            if (looksForRows) {
+                fetches = fetchesFor(checkout, parsed);
             }
-            recalled = checkout == null ? recall(parsed) : parts.recall.of(checkout);
-            if (parsed.hasReserve() && record.getFormat() >= KnownCommands.ROOM_FORMAT) {
-                found.setReservationRoomBytes(Reservations.ROOM_BYTES);
+            if (recalls) {
+                recalled = Span.of((checkout == null ? recall(parsed) : parts.recall.of(checkout)).toByteArray());
             }
             if (checkout != null) {
-                found.setSerial(UnsafeByteOperations.unsafeWrap(checkout.serial()));
+                serial = Span.of(checkout.serial());
+            } else if (parsed.hasReserve() && record.getFormat() >= KnownCommands.ROOM_FORMAT) {
+                roomBytes = Reservations.ROOM_BYTES;
             }
         } catch (InvalidRequest e) {
             // Applying turns it down for the same reason, before it needs any history.
         } catch (NotInMemory e) {
-            fetches.addAll(e.fetches());
+            fetches = Stream.concat(fetches.stream(), e.fetches().stream()).toList();
         }
         if (!fetches.isEmpty()) {
-            throw new NotInMemory(fetches);
+            return new Prepared.Cold(fetches);
         }
-
-        if (recalled.getSerializedSize() > 0) {
-            found.setRecalled(recalled);
-        }
-        return Span.join(Span.of(command), Span.of(found.build().toByteArray())).array();
+        out.fields(Span.of(command))
+                .presentInteger(Request.SEARCHED_BEFORE_FIELD_NUMBER, searchedBefore)
+                .span(Request.RECALLED_FIELD_NUMBER, recalled)
+                .span(Request.SERIAL_FIELD_NUMBER, serial)
+                .integer(Request.RESERVATION_ROOM_BYTES_FIELD_NUMBER, roomBytes);
+        return new Prepared.Ready(out.finish(), !recalls);
     }
 
     /** An open hold has all that its capture or void needs, so neither waits for the archive to give its sale. */

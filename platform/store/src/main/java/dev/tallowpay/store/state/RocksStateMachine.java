@@ -154,8 +154,14 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
-    public byte[] prepare(byte[] command, boolean fetchRows) {
-        return ifOpen(shard -> shard.search().prepare(command, fetchRows), command);
+    public List<Prepared> prepare(List<byte[]> commands, boolean fetchRows) {
+        List<Prepared> searched = ifOpen(shard -> shard.search().prepare(commands, fetchRows), List.of());
+        // A state that is not open searches nothing, and leaves that to each replica.
+        return searched.isEmpty()
+                ? commands.stream()
+                        .<Prepared>map(command -> new Prepared.Ready(command, false))
+                        .toList()
+                : searched;
     }
 
     @Override

@@ -58,13 +58,20 @@ public interface StateMachine extends AutoCloseable {
     }
 
     /**
-     * The command as a leader logs it, with what sealed history has for it. Any thread may ask, and never waits. Commands
-     * should enter the log in the order in which this has returned them.
+     * Each command as a leader logs it, with what sealed history has for it. Any thread may ask, and never waits. Commands
+     * should enter the log in the order in which this has returned them. Dozens at once cost least.
      *
      * @param fetchRows also stop for {@link #fetchesFor}, which is worth it once
-     * @throws NotInMemory if something must be fetched first
      */
-    byte[] prepare(byte[] command, boolean fetchRows);
+    List<Prepared> prepare(List<byte[]> commands, boolean fetchRows);
+
+    /** The same for one. It throws {@link NotInMemory} if something must be fetched first. */
+    default byte[] prepare(byte[] command, boolean fetchRows) {
+        return switch (prepare(List.of(command), fetchRows).getFirst()) {
+            case Prepared.Ready ready -> ready.command();
+            case Prepared.Cold cold -> throw new NotInMemory(cold.fetches());
+        };
+    }
 
     /** What applying a command now would probably have to read from disk. Any thread may ask, and never waits. */
     List<Fetch> fetchesFor(byte[] command);

@@ -9,11 +9,13 @@ import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.requests.FlatCheckout;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -71,6 +73,36 @@ class FormatGateTest {
                 .isInstanceOf(UnknownFormatException.class)
                 .hasMessageContainingAll("entry 7", finding);
         FormatGate.requireKnown(LATER, 7, Batch.getDefaultInstance(), List.of(command));
+    }
+
+    /** A leader puts such a checkout to no other check. */
+    @Test
+    void whatReadsAsAFlatCheckoutIsInEveryFormat() {
+        byte[] whole = changed(
+                        transfer("shopper:a", "k", "merchant:b", 1),
+                        write -> write.setEpoch(1)
+                                .getCheckoutBuilder()
+                                .setReference("r")
+                                .setHoldS(1)
+                                .setClearCart(true)
+                                .setReservation(1))
+                .toBuilder()
+                .setAfterMs(1)
+                .setSearchedBefore(1)
+                .setSerial(ByteString.copyFrom(new byte[12]))
+                .build()
+                .toByteArray();
+        int flat = 0;
+        for (int change = 0; change < whole.length << Byte.SIZE; change++) {
+            byte[] command = whole.clone();
+            command[change >> Byte.SIZE] = (byte) change;
+            if (FlatCheckout.of(command) != null) {
+                flat++;
+                assertThat(KnownCommands.OF_THIS_BUILD.unknownIn(command, KnownCommands.BASE_FORMAT))
+                        .isEmpty();
+            }
+        }
+        assertThat(flat).isGreaterThan(whole.length);
     }
 
     @Test

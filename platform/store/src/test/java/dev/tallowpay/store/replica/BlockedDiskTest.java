@@ -19,6 +19,7 @@ import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.Outcome;
+import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -132,8 +133,9 @@ class BlockedDiskTest {
             eventually().until(() -> follower.status("disk_failing").equals(true));
         }
         leader.aroundState = (state, method, call) -> {
-            LockSupport.parkNanos(method.equals("prepare") ? 200_000 : 0);
-            return withBlockedDisk(state, method, call);
+            Object result = withBlockedDisk(state, method, call);
+            LockSupport.parkNanos(method.equals("prepare") ? 200_000L * ((List<?>) result).size() : 0);
+            return result;
         };
         Object term = leader.status("term");
         shard.allowElections();
@@ -170,7 +172,17 @@ class BlockedDiskTest {
     private Object withBlockedDisk(StateMachine state, String method, Callable<Object> call) throws Exception {
         try {
             Object result = call.call();
-            return method.equals("fetchesFor") ? blocking((List<?>) result) : result;
+            return switch (method) {
+                case "fetchesFor" -> blocking((List<?>) result);
+                case "prepare" ->
+                    ((List<?>) result)
+                            .stream()
+                                    .map(each -> each instanceof Prepared.Cold cold
+                                            ? new Prepared.Cold(blocking(cold.fetches()))
+                                            : each)
+                                    .toList();
+                default -> result;
+            };
         } catch (NotInMemory e) {
             throw new NotInMemory(blocking(e.fetches()));
         }

@@ -50,6 +50,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -132,6 +133,44 @@ class FetchTest {
                 assertThat(fetching.ask(request)).isEqualTo(expected);
             }
             fetching.state().abandon();
+        }
+    }
+
+    @Test
+    void aBatchIsSearchedAsEachOfItsCommandsWouldBe(@TempDir Path folder) throws IOException {
+        String warm = ownersOn(0, 2, "shopper:warm", 1).getFirst();
+        Request clearing = changed(
+                transfer(SHOPPERS.get(1), "new", REMOTE, 1),
+                write -> write.getCheckoutBuilder().setClearCart(true));
+        List<Request> requests = new ArrayList<>(coldRequests()
+                .map(Named::getPayload)
+                .filter(Request::hasCommand)
+                .toList());
+        requests.addAll(List.of(clearing, transfer(COLD, "cart", REMOTE, 1), transfer(warm, "new", MERCHANT, 1)));
+        IntStream.range(0, 20).forEach(i -> requests.add(transfer(warm, "k" + i, REMOTE, 1)));
+        Collections.shuffle(requests, new Random(1));
+        List<byte[]> commands = requests.stream().map(Request::toByteArray).toList();
+
+        // With room for the history's filters, which would otherwise pass every key.
+        try (Replica replica = cold(folder, new MemoryBudget(8 << 20, 1 << 16, 1 << 22, 8 << 20))) {
+            List<Prepared> together = replica.state().prepare(commands, true);
+            assertThat(together)
+                    .hasAtLeastOneElementOfType(Prepared.Ready.class)
+                    .hasAtLeastOneElementOfType(Prepared.Cold.class);
+            for (int i = 0; i < commands.size(); i++) {
+                byte[] command = commands.get(i);
+                int rows = replica.state().fetchesFor(command).size();
+                switch (together.get(i)) {
+                    case Prepared.Ready ready -> {
+                        assertThat(rows).isZero();
+                        assertThat(ready.command()).isEqualTo(replica.state().prepare(command, false));
+                    }
+                    case Prepared.Cold cold ->
+                        assertThat(cold.fetches())
+                                .hasSizeGreaterThanOrEqualTo(rows)
+                                .hasSameSizeAs(fetchesBefore(replica, command));
+                }
+            }
         }
     }
 
@@ -258,7 +297,11 @@ class FetchTest {
 
     /** All is in files, and the first shoppers are in no cache. */
     private static Replica cold(Path folder) throws IOException {
-        Replica replica = new Replica(folder, 0, 2, TIGHT);
+        return cold(folder, TIGHT);
+    }
+
+    private static Replica cold(Path folder, MemoryBudget budget) throws IOException {
+        Replica replica = new Replica(folder, 0, 2, budget);
         replica.ask(decline(MERCHANT, "declined"));
         replica.ask(changed(
                 transfer(COLD, "held", MERCHANT, 3),

@@ -9,6 +9,7 @@ import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.LogEntry;
+import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -39,6 +40,7 @@ public final class StateBenchmark {
     private static final int ENTRY = 100;
     private static final int REPLAYED = 160_000;
     private static final int SAMPLES = 80_000;
+    private static final int SEARCHED_TOGETHER = 64;
     private static final int GATE_ROUNDS = 10_000;
     private static final int REPORTS = 10;
 
@@ -131,7 +133,7 @@ public final class StateBenchmark {
                     .toByteArray()));
         }
         long start = threadNanos();
-        entries.replaceAll(commands -> commands.stream().map(this::prepare).toList());
+        entries.replaceAll(this::prepare);
         preparingNanos += threadNanos() - start;
         start = threadNanos();
         entries.forEach(this::apply);
@@ -147,6 +149,20 @@ public final class StateBenchmark {
             LockSupport.parkNanos(10_000_000);
         }
         inCallsNanos += threadNanos() - start;
+    }
+
+    private List<byte[]> prepare(List<byte[]> commands) {
+        List<byte[]> logged = new ArrayList<>(commands.size());
+        for (int from = 0; from < commands.size(); from += SEARCHED_TOGETHER) {
+            List<byte[]> some = commands.subList(from, Math.min(commands.size(), from + SEARCHED_TOGETHER));
+            for (Prepared prepared : state.prepare(some, true)) {
+                logged.add(
+                        prepared instanceof Prepared.Ready ready
+                                ? ready.command()
+                                : prepare(commands.get(logged.size())));
+            }
+        }
+        return logged;
     }
 
     private byte[] prepare(byte[] command) {

@@ -1,0 +1,19 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.cold.Fetch;
+import java.util.List;
+
+/** What a leader's search has made of a command. */
+public sealed interface Prepared {
+
+    /**
+     * The command as the log will hold it.
+     *
+     * @param inEveryFormat the search has read all of it, and met only fields that every format has
+     */
+    @SuppressWarnings("ArrayRecordComponent") // They are not compared.
+    record Ready(byte[] command, boolean inEveryFormat) implements Prepared {}
+
+    /** Run the fetches, and ask again. */
+    record Cold(List<Fetch> fetches) implements Prepared {}
+}

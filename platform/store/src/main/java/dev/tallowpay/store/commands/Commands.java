@@ -60,24 +60,24 @@ public final class Commands {
      *
      * @param between run before every few commands. It must change no answer
      */
-    public List<byte[]> run(List<byte[]> commands, boolean answer, Runnable between) {
+    public List<byte[]> run(
+            List<byte[]> commands, List<@Nullable FlatCheckout> checkouts, boolean answer, Runnable between) {
         appliedAWrite = false;
         parts.writes.beginEntry();
         parts.load.beginEntry();
         List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
         for (int from = 0; from < commands.size(); from += Checkouts.BATCH) {
             between.run();
+            int to = Math.min(commands.size(), from + Checkouts.BATCH);
             runBatch(
-                    commands.subList(from, Math.min(commands.size(), from + Checkouts.BATCH)), answer ? answers : null);
+                    commands.subList(from, to),
+                    checkouts.subList(from, to).toArray(new FlatCheckout[to - from]),
+                    answer ? answers : null);
         }
         return answers;
     }
 
-    private void runBatch(List<byte[]> commands, @Nullable List<byte[]> answers) {
-        @Nullable FlatCheckout[] checkouts = new FlatCheckout[commands.size()];
-        for (int i = 0; i < checkouts.length; i++) {
-            checkouts[i] = FlatCheckout.of(commands.get(i));
-        }
+    private void runBatch(List<byte[]> commands, @Nullable FlatCheckout[] checkouts, @Nullable List<byte[]> answers) {
         parts.checkouts.prefetch(checkouts);
         for (int i = 0; i < checkouts.length; i++) {
             FlatCheckout checkout = checkouts[i];

@@ -6,6 +6,7 @@ import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** What a committed entry does to a state machine. */
 public final class Entries {
@@ -24,13 +26,21 @@ public final class Entries {
     /** {@code batch} is the entry's opened payload. Answers only the commands that were in time. */
     public static List<byte[]> apply(StateMachine state, long index, Entry entry, Batch batch, boolean answer) {
         List<byte[]> commands = commandsInTime(batch);
-        FormatGate.requireKnown(KnownCommands.OF_THIS_BUILD, index, batch, commands);
+        List<@Nullable FlatCheckout> checkouts = LogEntry.checkoutsAmong(commands);
+        // What reads as a flat checkout has only fields that every format has.
+        List<byte[]> unread = new ArrayList<>();
+        for (int i = 0; i < commands.size(); i++) {
+            if (checkouts.get(i) == null) {
+                unread.add(commands.get(i));
+            }
+        }
+        FormatGate.requireKnown(KnownCommands.OF_THIS_BUILD, index, batch, unread);
         state.enterFormat(batch.getFormat());
         state.raiseTokenFloor(batch.getTokenFloor());
-
         long time = Math.max(batch.getLogTimeMicros() / 1_000, state.appliedTimeMillis());
         int checksum = Openings.markOf(index, entry).getPayloadCrc32C();
-        return state.apply(new LogEntry(index, entry.getTerm(), time, batch.getTimeMs(), commands, checksum), answer);
+        return state.apply(
+                new LogEntry(index, entry.getTerm(), time, batch.getTimeMs(), commands, checksum, checkouts), answer);
     }
 
     /** Applies the next entry to a state that serves nobody. It waits for the disk, unless that stays full. */
@@ -53,7 +63,7 @@ public final class Entries {
 
     /** The group's time at this entry, if it was {@code earlierMs} at the one before. */
     public static long timeAfter(long earlierMs, Batch batch) {
-        return new LogEntry(0, 0, 0, batch.getTimeMs(), commandsInTime(batch)).timeAfter(earlierMs);
+        return LogEntry.timeAfter(earlierMs, batch.getTimeMs(), commandsInTime(batch));
     }
 
     public static List<byte[]> commandsInTime(Batch batch) {

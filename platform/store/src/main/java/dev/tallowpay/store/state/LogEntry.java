@@ -1,8 +1,11 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.RequestHeads;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed entry, as the state machine gets it.
@@ -11,15 +14,35 @@ import java.util.List;
  * @param clockMillis the wall clock, which may say anything
  * @param commands those that were in time; there may be none
  * @param checksum of the entry as the log has it, or 0 if there is no log
+ * @param checkouts for each command, what {@link FlatCheckout#of} makes of it
  */
 public record LogEntry(
-        long index, long term, long logTimeMillis, long clockMillis, List<byte[]> commands, int checksum) {
+        long index,
+        long term,
+        long logTimeMillis,
+        long clockMillis,
+        List<byte[]> commands,
+        int checksum,
+        List<@Nullable FlatCheckout> checkouts) {
+
     public LogEntry(long index, long term, long logTimeMillis, long clockMillis, List<byte[]> commands) {
-        this(index, term, logTimeMillis, clockMillis, commands, 0);
+        this(index, term, logTimeMillis, clockMillis, commands, 0, checkoutsAmong(commands));
+    }
+
+    public static List<@Nullable FlatCheckout> checkoutsAmong(List<byte[]> commands) {
+        List<@Nullable FlatCheckout> checkouts = new ArrayList<>(commands.size());
+        for (byte[] command : commands) {
+            checkouts.add(FlatCheckout.of(command));
+        }
+        return checkouts;
     }
 
     /** The group's time at this entry. */
     public long timeAfter(long earlierMillis) {
+        return timeAfter(earlierMillis, clockMillis, commands);
+    }
+
+    public static long timeAfter(long earlierMillis, long clockMillis, List<byte[]> commands) {
         long time = RequestChecks.isTime(clockMillis) ? Math.max(earlierMillis, clockMillis) : earlierMillis;
         for (byte[] command : commands) {
             time = Math.max(time, RequestHeads.afterMs(command));

@@ -69,7 +69,7 @@ final class Shard implements AutoCloseable {
         parts.links.beginEntry(entry.term());
         parts.published.beginEntry(entry.index(), entry.term(), entry.logTimeMillis());
         parts.moves.departures().beginEntry(entry.term());
-        List<byte[]> answers = commands.run(entry.commands(), answer, between);
+        List<byte[]> answers = commands.run(entry.commands(), entry.checkouts(), answer, between);
         storage.recent().trim();
         storage.recent().sealIfDue();
         parts.effects.endEntry(entry.index(), entry.term());

@@ -75,7 +75,7 @@ class FormatGateTest {
         FormatGate.requireKnown(LATER, 7, Batch.getDefaultInstance(), List.of(command));
     }
 
-    /** A leader puts such a checkout to no other check. */
+    /** No replica puts such a checkout to another check. */
     @Test
     void whatReadsAsAFlatCheckoutIsInEveryFormat() {
         byte[] whole = changed(

@@ -45,6 +45,11 @@ class EntriesTest {
                 .isInstanceOf(UnknownFormatException.class)
                 .hasMessageContaining("field 40 of Request");
 
+        assertThatThrownBy(() ->
+                        apply(4, TestShard.increment("other").toByteString().concat(UNKNOWN_COMMAND)))
+                .isInstanceOf(UnknownFormatException.class)
+                .hasMessageContaining("field 40 of Request");
+
         assertThat(state.appliedIndex()).isZero();
         assertThat(state.format()).isEqualTo(4);
     }

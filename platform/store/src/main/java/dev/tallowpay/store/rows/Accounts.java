@@ -1,14 +1,13 @@
 package dev.tallowpay.store.rows;
 
-import dev.tallowpay.rpc.wire.FieldReader;
+import static dev.tallowpay.store.rows.Cells.NONE;
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.rpc.wire.FieldWriter;
-import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.requests.Parties;
-import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
-import java.util.Arrays;
-import java.util.List;
+import dev.tallowpay.store.table.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes owners' accounts, by their {@linkplain StorageKeys#owner keys} and those keys' {@linkplain
@@ -17,83 +16,155 @@ import java.util.List;
  */
 public final class Accounts {
     private final Rows rows;
+    private final Table table;
+    private final AccountCells inMemory;
+    private final Cells cells;
+    private final CellIndex index;
     private final FieldWriter writer = new FieldWriter();
-    private byte[] currentOwner = {};
-    private Balance current = new Balance(0, 0, 0, 0);
+
+    // The current account.
+    private byte @Nullable [] owner;
+    private long hash;
+    private int cell;
+    private boolean exists;
+    private long amount;
+    private long carried;
+    private long held;
+    private long sequence;
 
     public Accounts(Rows rows) {
         this.rows = rows;
+        table = rows.table();
+        inMemory = rows.accountCells();
+        cells = inMemory.cells();
+        index = inMemory.index();
     }
 
-    public Balance get(byte[] owner, long openingCredit) {
-        byte[] row = rows.get(owner);
-        long amount = row.length == 0 && Parties.isShopper(owner) ? openingCredit : 0;
-        long carried = 0;
-        long held = 0;
-        long sequence = 0;
-        for (FieldReader in = new FieldReader(Span.of(row)); in.next(); ) {
-            switch (in.number()) {
-                case Account.BALANCE_FIELD_NUMBER -> amount = in.sint64();
-                case Account.CARRIED_FIELD_NUMBER -> carried = in.integer();
-                case Account.HELD_FIELD_NUMBER -> held = in.integer();
-                default -> sequence = in.integer();
-            }
-        }
-        return new Balance(amount, carried, held, sequence);
+    public Balance get(byte[] key, long openingCredit) {
+        seek(key, StorageKeys.hash(key), openingCredit);
+        owner = null;
+        return balance();
     }
 
-    public void put(byte[] owner, Balance balance) {
-        rows.put(
-                owner,
-                writer.sint64(Account.BALANCE_FIELD_NUMBER, balance.amount())
-                        .integer(Account.CARRIED_FIELD_NUMBER, balance.carried())
-                        .integer(Account.HELD_FIELD_NUMBER, balance.held())
-                        .presentInteger(Account.SEQUENCE_FIELD_NUMBER, balance.sequence())
-                        .finish());
+    /** It reads nothing from the table. */
+    public void put(byte[] key, Balance balance) {
+        locate(key, StorageKeys.hash(key));
+        take(balance);
+        store();
+        owner = null;
     }
 
     /** Makes this account the current one. It creates nothing. */
-    public void seek(byte[] owner, long hash, long openingCredit) {
-        current = get(owner, openingCredit);
-        currentOwner = owner;
+    public void seek(byte[] key, long keyHash, long openingCredit) {
+        locate(key, keyHash);
+        if (exists) {
+            amount = cells.amount(cell);
+            carried = 0;
+            held = cells.held(cell);
+            sequence = cells.sequence(cell);
+        } else {
+            load(key, openingCredit);
+        }
     }
 
     public long amount() {
-        return current.amount();
+        return amount;
     }
 
     public long held() {
-        return current.held();
+        return held;
     }
 
     public long sequence() {
-        return current.sequence();
+        return sequence;
     }
 
-    /** Changes the current account as {@link Balance#after} does. It stays current. */
+    /** Changes the current account, and raises its sequence. It stays current. */
     public void post(long change, long heldChange) {
-        current = current.after(change, heldChange);
-        put(currentOwner, current);
+        long carries = Balance.carries(amount, carried, change);
+        amount += change - carries * Balance.CARRY;
+        carried += carries;
+        held += heldChange;
+        sequence++;
+        store();
     }
 
     /** A hint for any thread. */
-    public boolean mayBeOnDisk(long hash) {
-        return !rows.cacheOf(RowKind.ACCOUNT).mayHave(hash) && rows.mayExist(hash);
+    public boolean mayBeOnDisk(long keyHash) {
+        return rows.accountMayBeOnDisk(keyHash);
     }
 
     /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. */
     public void mayBeOnDisk(long[] hashes, int count, boolean[] answers) {
         for (int i = 0; i < count; i++) {
-            answers[i] = mayBeOnDisk(hashes[i]);
+            answers[i] = index.firstEntry(hashes[i]) == 0;
+        }
+        for (int i = 0; i < count; i++) {
+            answers[i] = answers[i] || index.guess(hashes[i]) == NONE;
+        }
+        for (int i = 0; i < count; i++) {
+            answers[i] = answers[i] && rows.mayExist(hashes[i]);
         }
     }
 
     /** Brings these accounts into the processor's cache. */
     public void prefetch(long[] hashes, int count) {
-        rows.cacheOf(RowKind.ACCOUNT).prefetch(Arrays.copyOf(hashes, count));
+        inMemory.prefetch(hashes, count, rows.filter());
     }
 
-    public void prefetch(List<byte[]> owners) {
-        rows.prefetch(owners, List.of());
+    private void locate(byte[] key, long keyHash) {
+        owner = key;
+        hash = keyHash;
+        cell = index.find(key, keyHash);
+        exists = cell != NONE && cells.exists(cell);
+    }
+
+    private void load(byte[] key, long openingCredit) {
+        byte[] row = Rows.NONE;
+        if (cell == NONE && rows.mayExist(hash)) {
+            row = rows.search(key);
+            inMemory.missed();
+            cell = inMemory.load(key, hash, row);
+        }
+        exists = row.length > 0;
+        if (exists) {
+            take(Balance.ofRow(row));
+        } else {
+            take(new Balance(Parties.isShopper(key) ? openingCredit : 0, 0, 0, 0));
+        }
+    }
+
+    private void store() {
+        byte[] key = requireNonNull(owner, "no account is current");
+        if (!exists) {
+            rows.note(key);
+            exists = true;
+        }
+        cell = carried == 0 ? inMemory.toChange(cell, key, hash) : NONE;
+        if (cell == NONE) {
+            storeAsRow(key);
+            return;
+        }
+        cells.set(cell, amount, held, sequence);
+        if (table.isWatched()) {
+            table.tellWatcher(key, balance().toRow(writer));
+        }
+    }
+
+    private void storeAsRow(byte[] key) {
+        byte[] row = balance().toRow(writer);
+        cell = inMemory.keep(key, hash, row);
+        table.put(key, row);
+    }
+
+    private void take(Balance balance) {
+        amount = balance.amount();
+        carried = balance.carried();
+        held = balance.held();
+        sequence = balance.sequence();
+    }
+
+    private Balance balance() {
+        return new Balance(amount, carried, held, sequence);
     }
 }

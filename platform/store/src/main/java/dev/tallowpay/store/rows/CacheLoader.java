@@ -40,7 +40,7 @@ final class CacheLoader implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("cache-loader").daemon().factory());
     private final BlockingQueue<Batch> loaded = new ArrayBlockingQueue<>(QUEUED_BATCHES);
-    private final RowCache cache;
+    private final Cache cache;
     private final LoadPace pace;
     private final Clock clock;
     private final long beganNanos;
@@ -53,7 +53,7 @@ final class CacheLoader implements AutoCloseable {
     private volatile boolean stopped;
 
     /** Call before any entry is applied. */
-    CacheLoader(RowCache cache, LoadPace pace, Clock clock, Source source) {
+    CacheLoader(Cache cache, LoadPace pace, Clock clock, Source source) {
         this.cache = cache;
         this.pace = pace;
         this.clock = clock;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Cells lie end to end in a ring, and are rewritten in place while the value fits. When the ring
  * comes round it overwrites the oldest. The index may forget a cell, but never has two for one key.
  */
-final class RowCache {
+final class RowCache implements Cache {
 
     private static final int WAYS = 8;
 
@@ -102,23 +102,14 @@ final class RowCache {
      *
      * @throws IllegalStateException once the cache's memory has been closed
      */
-    boolean mayHave(byte[] key) {
-        return mayHave(StorageKeys.hash(key));
-    }
-
     boolean mayHave(long hash) {
         return candidate(bucket(hash), hash) >= 0;
     }
 
     /** Reads where these keys are, a step at a time for all of them, so that the misses of the processor's cache overlap. */
-    void prefetch(List<byte[]> keys) {
+    private void prefetch(List<byte[]> keys) {
         long[] places = new long[keys.size()];
         Arrays.setAll(places, i -> StorageKeys.hash(keys.get(i)));
-        prefetch(places);
-    }
-
-    /** It overwrites the hashes. */
-    void prefetch(long[] places) {
         long sum = 0;
         for (long hash : places) {
             sum += index.get(bucket(hash));
@@ -141,11 +132,12 @@ final class RowCache {
         misses++;
     }
 
-    long misses() {
+    @Override
+    public long misses() {
         return misses;
     }
 
-    int mostCells() {
+    private int mostCells() {
         return (int) (ringBytes / grain);
     }
 
@@ -158,13 +150,13 @@ final class RowCache {
         return store(key, hash, value);
     }
 
-    /** From now on, another thread may read values as they stand, for {@link #offer}. */
-    void beginOffers() {
+    @Override
+    public void beginOffers() {
         putMeanwhile = new BitSet(index.capacity());
     }
 
-    /** Keeps those values that cannot have been replaced since offers began. Returns false once the cache is full. */
-    boolean offer(List<byte[]> keys, List<byte[]> values) {
+    @Override
+    public boolean offer(List<byte[]> keys, List<byte[]> values) {
         BitSet replaced = putMeanwhile;
         // The ring's first round ends here.
         if (replaced == null || nextAddress >= 3 * ringBytes) {
@@ -186,7 +178,8 @@ final class RowCache {
         return true;
     }
 
-    void endOffers() {
+    @Override
+    public void endOffers() {
         putMeanwhile = null;
     }
 

@@ -10,21 +10,16 @@ import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.lang.foreign.Arena;
-import java.util.Arrays;
-import java.util.List;
 
 /** Owners' rows by their keys, through a cache. Most that are looked for do not exist, which a filter can tell. No row is empty. */
 public final class Rows {
-    /** It fits an account with a subject of up to about 40 bytes. */
-    private static final int ACCOUNT_GRAIN = 64;
-
     /** It fits a cart of three lines. */
     private static final int GRAIN = 192;
 
-    private static final byte[] NONE = {};
+    static final byte[] NONE = {};
 
     private final Table table;
-    private final RowCache accounts;
+    private final AccountCells accounts;
     private final RowCache others;
     private final ShardKeyFilter filter;
     private final KeyHashes hashes;
@@ -32,25 +27,35 @@ public final class Rows {
 
     public Rows(Table table, GroupRecord.Builder record, MemoryBudget budget, Arena memory) {
         this.table = table;
-        accounts = new RowCache(2 * budget.cacheBytes(), ACCOUNT_GRAIN, memory);
+        accounts = new AccountCells(2 * budget.cacheBytes(), memory);
         others = new RowCache(budget.cacheBytes(), GRAIN, memory);
         filter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
         hashes = new KeyHashes(table, record);
+        table.setOverlay(accounts);
     }
 
-    /** No bytes if there is none. */
+    /** No bytes if there is none. An account is read through {@link Accounts}. */
     public byte[] get(byte[] key) {
         RowKind kind = StorageKeys.kind(key);
-        byte[] value = isCached(kind) ? cacheOf(kind).get(key) : null;
+        if (kind == RowKind.ACCOUNT) {
+            throw new IllegalArgumentException("the table may lack an account's last changes");
+        }
+        byte[] value = isCached(kind) ? others.get(key) : null;
         if (value != null || !mayExist(key)) {
             return requireNonNullElse(value, NONE);
         }
-        value = requireNonNullElse(table.get(key), NONE);
-        vainSearches += value.length == 0 ? 1 : 0;
+        value = search(key);
         if (isCached(kind)) {
-            cacheOf(kind).missed();
-            cacheOf(kind).put(key, value);
+            others.missed();
+            others.put(key, value);
         }
+        return value;
+    }
+
+    /** In the table. */
+    byte[] search(byte[] key) {
+        byte[] value = requireNonNullElse(table.get(key), NONE);
+        vainSearches += value.length == 0 ? 1 : 0;
         return value;
     }
 
@@ -62,7 +67,7 @@ public final class Rows {
     /** An empty value deletes. */
     public void put(byte[] key, byte[] value) {
         RowKind kind = StorageKeys.kind(key);
-        boolean existed = isCached(kind) && cacheOf(kind).put(key, value);
+        boolean existed = kind == RowKind.ACCOUNT ? keepAccount(key, value) : isCached(kind) && others.put(key, value);
         if (value.length == 0) {
             table.delete(key);
             return;
@@ -76,7 +81,17 @@ public final class Rows {
         table.put(key, value);
     }
 
-    private void note(byte[] key) {
+    /** Returns whether it is known to have existed. */
+    private boolean keepAccount(byte[] owner, byte[] row) {
+        long hash = StorageKeys.hash(owner);
+        int cell = accounts.index().find(owner, hash);
+        boolean existed = cell != Cells.NONE && accounts.cells().exists(cell);
+        accounts.keep(owner, hash, row);
+        return existed;
+    }
+
+    /** Of a row that may be new. */
+    void note(byte[] key) {
         int hash = StorageKeys.shortHash(key);
         filter.add(hash);
         hashes.add(hash);
@@ -111,7 +126,14 @@ public final class Rows {
 
     /** A hint for any thread. */
     public boolean mayBeOnDisk(byte[] key) {
-        return !cacheOf(StorageKeys.kind(key)).mayHave(key) && mayExist(key);
+        long hash = StorageKeys.hash(key);
+        return StorageKeys.kind(key) == RowKind.ACCOUNT
+                ? accountMayBeOnDisk(hash)
+                : !others.mayHave(hash) && mayExist(hash);
+    }
+
+    boolean accountMayBeOnDisk(long hash) {
+        return accounts.index().guess(hash) == Cells.NONE && mayExist(hash);
     }
 
     /** For any thread: brings a flushed row into memory, unless it is there or does not exist. */
@@ -126,19 +148,16 @@ public final class Rows {
         return requireNonNullElse(table.database().fetch(key), NONE);
     }
 
-    /** Brings what these look-ups will read into the processor's cache. */
-    public void prefetch(List<byte[]> ofAccounts, List<byte[]> probablyMissing) {
-        long[] spread = new long[probablyMissing.size()];
-        Arrays.setAll(spread, i -> StorageKeys.hash(probablyMissing.get(i)));
-        filter.prefetch(spread, spread.length);
-        accounts.prefetch(ofAccounts);
-    }
-
     /** How many searches of the table have found nothing since the last call. */
     public long takeVainSearches() {
         long since = vainSearches;
         vainSearches = 0;
         return since;
+    }
+
+    /** 1 or more once so many accounts have changed that a flush must begin. */
+    public double fullness() {
+        return accounts.fullness();
     }
 
     public void save() {
@@ -149,7 +168,15 @@ public final class Rows {
         return filter;
     }
 
-    RowCache cacheOf(RowKind kind) {
+    Table table() {
+        return table;
+    }
+
+    AccountCells accountCells() {
+        return accounts;
+    }
+
+    Cache cacheOf(RowKind kind) {
         return kind == RowKind.ACCOUNT ? accounts : others;
     }
 

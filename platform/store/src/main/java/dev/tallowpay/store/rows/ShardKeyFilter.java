@@ -67,9 +67,13 @@ public final class ShardKeyFilter {
     public void prefetch(long[] hashes, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += words.getLong(wordAt(hashes[i]));
+            sum += wordOf(hashes[i]);
         }
         prefetched = sum;
+    }
+
+    long wordOf(long hash) {
+        return words.getLong(wordAt(hash));
     }
 
     /** Call once every key that was stored before this start has been added. */

@@ -176,7 +176,7 @@ final class Flusher implements AutoCloseable {
 
     /** 1 or more once what has gathered must be flushed. */
     private double fullness() {
-        return (double) storage.table().bufferedBytes() / bufferBytes;
+        return storage.fullness(bufferBytes);
     }
 
     private static double drawFullness() {

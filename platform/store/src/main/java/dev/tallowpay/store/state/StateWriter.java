@@ -157,7 +157,7 @@ public final class StateWriter implements AutoCloseable {
     }
 
     private void flushIfDue() {
-        if (storage.table().bufferedBytes() >= MEMORY.bufferBytes()) {
+        if (storage.fullness(MEMORY.bufferBytes()) >= 1) {
             flush();
         }
     }

@@ -47,6 +47,11 @@ record Storage(GroupRecord.Builder record, Table table, Rows rows, History histo
         }
     }
 
+    /** 1 or more once the changes in memory must be flushed. */
+    double fullness(int bufferBytes) {
+        return Math.max((double) table.bufferedBytes() / bufferBytes, rows.fullness());
+    }
+
     /** Sets everything so far aside. Call it between entries only. */
     Flush beginFlush() {
         History.Save sealed = history.save();

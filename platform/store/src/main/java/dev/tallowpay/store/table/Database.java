@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
@@ -315,12 +314,12 @@ public final class Database implements AutoCloseable {
                 new SstFileWriter(rocks.tuning().flushes(), rocks.tuning().options())) {
             writer.open(file.toString());
             for (int bucket = 0; bucket < StorageKeys.BUCKETS; bucket++) {
-                for (Map.Entry<byte[], Write> write : writes.sorted(bucket).entrySet()) {
-                    byte[] value = write.getValue().value();
+                for (Write write : writes.sorted(bucket)) {
+                    byte[] value = write.value();
                     if (value == null) {
-                        writer.delete(write.getKey());
+                        writer.delete(write.key());
                     } else {
-                        writer.put(write.getKey(), value);
+                        writer.put(write.key(), value);
                     }
                 }
             }

@@ -18,8 +18,8 @@ import java.util.zip.CRC32C;
  * The shard's own keys are in a slot past the last.
  */
 public final class StorageKeys {
-    private static final int KIND_AT = Short.BYTES;
-    private static final int SUBJECT_AT = KIND_AT + 2;
+    public static final int KIND_AT = Short.BYTES;
+    public static final int SUBJECT_AT = KIND_AT + 2;
     private static final List<RowKind> ALL_KINDS = List.of(RowKind.values());
     private static final int KINDS = ALL_KINDS.size();
 
@@ -41,6 +41,11 @@ public final class StorageKeys {
     /** A number for each slot and kind, in the order of their keys. No scan crosses from one to another. */
     public static int bucket(byte[] key) {
         return slot(key) * KINDS + key[KIND_AT];
+    }
+
+    /** The slot of a bucket that holds owners' rows of this kind, or else -1. */
+    public static int slotIfOf(int bucket, RowKind kind) {
+        return bucket % KINDS == kind.ordinal() && bucket / KINDS < Placement.SLOTS ? bucket / KINDS : -1;
     }
 
     public static int slot(byte[] key) {

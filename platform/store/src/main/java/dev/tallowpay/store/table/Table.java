@@ -20,11 +20,17 @@ public final class Table {
     private WriteBuffer flushing;
 
     private @Nullable BiConsumer<byte[], byte @Nullable []> watcher;
+    private @Nullable Overlay overlay;
 
     public Table(Database database, Arena memory) {
         this.database = database;
         this.filling = new WriteBuffer(memory);
         this.flushing = new WriteBuffer(memory);
+    }
+
+    public void setOverlay(Overlay rows) {
+        overlay = rows;
+        filling.cover(rows.changed());
     }
 
     /** For fetches, which may use it on any thread. It lacks what is not flushed. */
@@ -73,6 +79,15 @@ public final class Table {
 
     private void write(byte[] key, byte @Nullable [] value) {
         filling.put(key, value);
+        tellWatcher(key, value);
+    }
+
+    public boolean isWatched() {
+        return watcher != null;
+    }
+
+    /** The keeper of an {@link Overlay} must tell it each change. */
+    public void tellWatcher(byte[] key, byte @Nullable [] value) {
         if (watcher != null) {
             watcher.accept(key, value);
         }
@@ -118,12 +133,19 @@ public final class Table {
         full.list();
         filling = flushing;
         flushing = full;
+        if (overlay != null) {
+            overlay.beginFlush();
+            filling.cover(overlay.changed());
+        }
         return full;
     }
 
     /** Call once the database holds what was set aside. */
     public void endFlush() {
         flushing.clear();
+        if (overlay != null) {
+            overlay.endFlush();
+        }
     }
 
     private static boolean drain(NavigableMap<byte[], Write> writes, Visitor visitor) {

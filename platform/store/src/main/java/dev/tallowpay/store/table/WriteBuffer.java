@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteBuffer {
     /** A put or a deletion. It is good until the buffer is cleared. */
-    public record Write(ByteBuffer page, int offset) {
-        byte[] key() {
+    public interface Write {
+        byte[] key();
+
+        /** Null for a deletion. */
+        byte @Nullable [] value();
+    }
+
+    /** Its key is copied out once, for sorting. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Keyed(byte[] key, Stored stored) implements Write {
+        @Override
+        public byte @Nullable [] value() {
+            return stored.value();
+        }
+    }
+
+    private record Stored(ByteBuffer page, int offset) implements Write {
+        @Override
+        public byte[] key() {
             return copy(offset + HEADER, page.getInt(offset));
         }
 
-        /** Null for a deletion. */
-        byte @Nullable [] value() {
+        @Override
+        public byte @Nullable [] value() {
             int length = page.getInt(offset + Integer.BYTES);
             return length == DELETED ? null : copy(offset + HEADER + page.getInt(offset), length);
         }
@@ -71,6 +89,7 @@ public final class WriteBuffer {
     private final List<ByteBuffer> sparePages = new ArrayList<>();
     private int sizeBytes;
     private boolean freesMuch;
+    private Overlay.Layer newer = Overlay.Layer.EMPTY;
 
     /** Each bucket's writes, oldest first, as half of the key's hash and the address. */
     private final long[][] buckets = new long[StorageKeys.BUCKETS][];
@@ -122,6 +141,11 @@ public final class WriteBuffer {
         unlistedCount = 0;
     }
 
+    /** Its scans and its flush take these rows too, in place of its own writes of the same keys. */
+    void cover(Overlay.Layer rows) {
+        newer = rows;
+    }
+
     void noteFreesMuch() {
         freesMuch = true;
     }
@@ -151,10 +175,7 @@ public final class WriteBuffer {
 
     /** Adds the latest write of each key in a range, keeping the {@code most} lowest. The range must lie in {@code from}'s bucket. */
     public void collect(byte[] from, byte[] until, int most, NavigableMap<byte[], Write> into) {
-        list();
-        int bucket = StorageKeys.bucket(from);
-        for (int i = 0; i < bucketSizes[bucket]; i++) {
-            Write write = writeAt(buckets[bucket][i]);
+        visit(StorageKeys.bucket(from), write -> {
             byte[] key = write.key();
             boolean lowEnough = into.size() < most
                     ? Arrays.compareUnsigned(key, until) < 0
@@ -165,24 +186,39 @@ public final class WriteBuffer {
                     into.pollLastEntry();
                 }
             }
-        }
+        });
     }
 
-    /** The latest write of each key in a bucket. */
-    public NavigableMap<byte[], Write> sorted(int bucket) {
+    /** The latest write of each key in a bucket, in the order of the keys. */
+    List<Write> sorted(int bucket) {
+        List<Write> writes = new ArrayList<>();
+        visit(bucket, writes::add);
+        // The sort is stable, so the latest of a key's writes comes last.
+        writes.sort((one, other) -> Arrays.compareUnsigned(one.key(), other.key()));
+        int kept = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            if (i + 1 == writes.size()
+                    || !Arrays.equals(writes.get(i).key(), writes.get(i + 1).key())) {
+                writes.set(kept++, writes.get(i));
+            }
+        }
+        return writes.subList(0, kept);
+    }
+
+    /** Of two writes of one key, the older comes first. */
+    private void visit(int bucket, Consumer<Write> visitor) {
         list();
         // In a loop of their own, these misses of the processor's cache overlap.
-        Write[] writes = new Write[bucketSizes[bucket]];
+        Stored[] writes = new Stored[bucketSizes[bucket]];
         Arrays.setAll(writes, i -> writeAt(buckets[bucket][i]));
         int[] keyBytes = new int[writes.length];
         for (int i = 0; i < writes.length; i++) {
             keyBytes[i] = writes[i].page().getInt(writes[i].offset());
         }
-        NavigableMap<byte[], Write> sorted = newSortedMap();
         for (int i = 0; i < writes.length; i++) {
-            sorted.put(writes[i].copy(writes[i].offset() + HEADER, keyBytes[i]), writes[i]);
+            visitor.accept(new Keyed(writes[i].copy(writes[i].offset() + HEADER, keyBytes[i]), writes[i]));
         }
-        return sorted;
+        newer.visit(bucket, visitor);
     }
 
     public void clear() {
@@ -190,6 +226,7 @@ public final class WriteBuffer {
         pages.clear();
         sizeBytes = 0;
         freesMuch = false;
+        newer = Overlay.Layer.EMPTY;
         for (int bucket = 0; bucket < buckets.length; bucket++) {
             // Bursts come to one bucket after another, so arrays that were all kept would add up.
             if (buckets[bucket].length > 4 * bucketSizes[bucket]) {
@@ -222,8 +259,8 @@ public final class WriteBuffer {
                 : sparePages.removeLast().clear();
     }
 
-    private Write writeAt(long entry) {
+    private Stored writeAt(long entry) {
         int address = (int) entry;
-        return new Write(pages.get(address / PAGE_BYTES), address % PAGE_BYTES);
+        return new Stored(pages.get(address / PAGE_BYTES), address % PAGE_BYTES);
     }
 }

@@ -1,0 +1,62 @@
+package dev.tallowpay.store.rows;
+
+import java.util.Arrays;
+
+/** Numbers of cells. Unlike a {@link java.util.BitSet}, it knows its size, and never searches as a number is removed. */
+final class CellSet {
+    private final long[] words;
+    private int size;
+
+    /** Just after the one that was last taken. */
+    private int hand;
+
+    CellSet(int mostCells) {
+        words = new long[Math.ceilDiv(mostCells, Long.SIZE)];
+    }
+
+    int size() {
+        return size;
+    }
+
+    boolean has(int cell) {
+        return (words[cell / Long.SIZE] & (1L << cell)) != 0;
+    }
+
+    /** One that it lacks. */
+    void add(int cell) {
+        words[cell / Long.SIZE] |= 1L << cell;
+        size++;
+    }
+
+    /** One that it has. */
+    void remove(int cell) {
+        words[cell / Long.SIZE] &= ~(1L << cell);
+        size--;
+    }
+
+    /** Removes the next one, going round and round. It must not be empty. */
+    int take() {
+        int word = hand / Long.SIZE;
+        long ahead = words[word] & (-1L << hand);
+        while (ahead == 0) {
+            word = (word + 1) % words.length;
+            ahead = words[word];
+        }
+        int cell = word * Long.SIZE + Long.numberOfTrailingZeros(ahead);
+        hand = (cell + 1) % (words.length * Long.SIZE);
+        remove(cell);
+        return cell;
+    }
+
+    /** Empties a set that has none in common with this one. */
+    void takeAll(CellSet other) {
+        if (other.size > 0) {
+            for (int i = 0; i < words.length; i++) {
+                words[i] |= other.words[i];
+            }
+            size += other.size;
+            Arrays.fill(other.words, 0);
+            other.size = 0;
+        }
+    }
+}

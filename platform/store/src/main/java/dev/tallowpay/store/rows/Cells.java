@@ -1,0 +1,251 @@
+package dev.tallowpay.store.rows;
+
+import dev.tallowpay.store.table.StorageKeys;
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The memory of accounts, outside the heap, in numbered cells that are each one line of the processor's cache.
+ *
+ * <pre>
+ * first   = amount:8 held:8 sequence:8 slot:2 flags:1 length:1 name:36
+ * further = name:64
+ * </pre>
+ *
+ * A shopper's name is kept without its role, so one with a UUID fits. Where the rest of a name does not fit, the last
+ * four bytes are the number of a further cell. Another thread may read a cell that is not being changed.
+ */
+final class Cells {
+    static final int NONE = -1;
+
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final byte[] SHOPPER_ROLE = "shopper:".getBytes(StandardCharsets.US_ASCII);
+    private static final long SHOPPER_WORD = (long) WORD.get(SHOPPER_ROLE, 0);
+
+    private static final int BYTES = 64;
+    private static final int AMOUNT = 0;
+    private static final int HELD = 8;
+    private static final int SEQUENCE = 16;
+
+    /** The head of the owner's key, with the flags in place of its kind. */
+    private static final int HEAD = 24;
+
+    private static final int FLAGS = HEAD + StorageKeys.KIND_AT;
+    private static final int NAME = HEAD + StorageKeys.SUBJECT_AT;
+    private static final int LENGTH = NAME - 1;
+    private static final int FURTHER = BYTES - Integer.BYTES;
+
+    private static final int SHOPPER = 1;
+    private static final int EXISTS = 2;
+
+    /** A large cache takes its memory in whole huge pages. */
+    private static final int LARGE_PAGE_BYTES = 8 << 20;
+
+    private static final int SMALL_PAGE_BYTES = 64 << 10;
+    private static final int LEAST_PAGES = 3;
+
+    /** The index is one buffer, and is all made at the start. */
+    private static final long MOST_CELLS = 1 << 25;
+
+    private final Arena memory;
+
+    /** Allocated as they are first needed. */
+    private final ByteBuffer[] pages;
+
+    private final int pageBits;
+    private final CellSet free;
+    private int everUsed;
+
+    Cells(long budgetBytes, Arena memory) {
+        this.memory = memory;
+        int pageBytes = budgetBytes < 16L * LARGE_PAGE_BYTES ? SMALL_PAGE_BYTES : LARGE_PAGE_BYTES;
+        pages = new ByteBuffer[(int) Math.max(LEAST_PAGES, Math.min(budgetBytes, MOST_CELLS * BYTES) / pageBytes)];
+        pageBits = Integer.numberOfTrailingZeros(pageBytes / BYTES);
+        free = new CellSet(most());
+    }
+
+    int most() {
+        return pages.length << pageBits;
+    }
+
+    /** How many are not in use. */
+    int room() {
+        return most() - everUsed + free.size();
+    }
+
+    /** Only a faulty shipment could bring an account's row whose key goes on after the name. */
+    static boolean canName(byte[] key) {
+        return key.length == StorageKeys.SUBJECT_AT + Byte.toUnsignedInt(key[StorageKeys.SUBJECT_AT - 1]);
+    }
+
+    private static boolean isShopper(byte[] owner) {
+        return owner.length >= nameFrom(true) && (long) WORD.get(owner, StorageKeys.SUBJECT_AT) == SHOPPER_WORD;
+    }
+
+    static int neededFor(byte[] owner) {
+        int beyond = owner.length - nameFrom(isShopper(owner)) - (BYTES - NAME);
+        return beyond <= 0 ? 1 : 1 + Math.ceilDiv(beyond, FURTHER);
+    }
+
+    /** Returns the first cell of an account that does not exist yet. There must be room. */
+    int add(byte[] owner) {
+        boolean shopper = isShopper(owner);
+        int first = take();
+        page(first).put(at(first) + HEAD, owner, 0, NAME - HEAD).put(at(first) + FLAGS, (byte) (shopper ? SHOPPER : 0));
+        int cell = first;
+        int from = nameFrom(shopper);
+        for (int start = NAME; ; start = 0) {
+            int count = fitting(start, owner.length - from);
+            page(cell).put(at(cell) + start, owner, from, count);
+            from += count;
+            if (from == owner.length) {
+                return first;
+            }
+            int further = take();
+            page(cell).putInt(at(cell) + FURTHER, further);
+            cell = further;
+        }
+    }
+
+    boolean isOf(int first, byte[] owner) {
+        ByteBuffer page = page(first);
+        int at = at(first);
+        boolean shopper = (page.get(at + FLAGS) & SHOPPER) != 0;
+        if (owner.length != keyLength(first)
+                || page.get(at + HEAD) != owner[0]
+                || page.get(at + HEAD + 1) != owner[1]
+                || page.get(at + LENGTH) != owner[LENGTH - HEAD]
+                || (shopper && !isShopper(owner))) {
+            return false;
+        }
+        int cell = first;
+        int from = nameFrom(shopper);
+        for (int start = NAME; ; start = 0) {
+            int until = from + fitting(start, owner.length - from);
+            if (!matches(page(cell), at(cell) + start, owner, from, until)) {
+                return false;
+            }
+            if (until == owner.length) {
+                return true;
+            }
+            from = until;
+            cell = further(cell);
+        }
+    }
+
+    private static boolean matches(ByteBuffer page, int at, byte[] owner, int from, int until) {
+        long differences = 0;
+        int i = from;
+        for (; i + Long.BYTES <= until; i += Long.BYTES) {
+            differences |= page.getLong(at + i - from) ^ (long) WORD.get(owner, i);
+        }
+        for (; i < until; i++) {
+            differences |= page.get(at + i - from) ^ owner[i];
+        }
+        return differences == 0;
+    }
+
+    /** The key of an account. */
+    byte[] owner(int first) {
+        byte[] owner = new byte[keyLength(first)];
+        page(first).get(at(first) + HEAD, owner, 0, NAME - HEAD);
+        int from = nameFrom((owner[StorageKeys.KIND_AT] & SHOPPER) != 0);
+        owner[StorageKeys.KIND_AT] = 0;
+        System.arraycopy(SHOPPER_ROLE, 0, owner, StorageKeys.SUBJECT_AT, from - StorageKeys.SUBJECT_AT);
+        int cell = first;
+        for (int start = NAME; ; start = 0) {
+            int count = fitting(start, owner.length - from);
+            page(cell).get(at(cell) + start, owner, from, count);
+            from += count;
+            if (from == owner.length) {
+                return owner;
+            }
+            cell = further(cell);
+        }
+    }
+
+    /** False if the cell only says that there is no such account. */
+    boolean exists(int cell) {
+        return (page(cell).get(at(cell) + FLAGS) & EXISTS) != 0;
+    }
+
+    long amount(int cell) {
+        return page(cell).getLong(at(cell) + AMOUNT);
+    }
+
+    long held(int cell) {
+        return page(cell).getLong(at(cell) + HELD);
+    }
+
+    long sequence(int cell) {
+        return page(cell).getLong(at(cell) + SEQUENCE);
+    }
+
+    void set(int cell, long amount, long held, long sequence) {
+        ByteBuffer page = page(cell);
+        int at = at(cell);
+        page.putLong(at + AMOUNT, amount)
+                .putLong(at + HELD, held)
+                .putLong(at + SEQUENCE, sequence)
+                .put(at + FLAGS, (byte) (page.get(at + FLAGS) | EXISTS));
+    }
+
+    /** Adds all of an account's cells to a set. */
+    void collect(int first, byte[] owner, CellSet into) {
+        int cell = first;
+        into.add(cell);
+        for (int left = neededFor(owner) - 1; left > 0; left--) {
+            cell = further(cell);
+            into.add(cell);
+        }
+    }
+
+    void free(int first, byte[] owner) {
+        collect(first, owner, free);
+    }
+
+    /** Empties the set. */
+    void free(CellSet collected) {
+        free.takeAll(collected);
+    }
+
+    private int take() {
+        if (free.size() > 0) {
+            return free.take();
+        }
+        if (at(everUsed) == 0) {
+            pages[everUsed >>> pageBits] =
+                    memory.allocate(BYTES << pageBits, BYTES).asByteBuffer().order(ByteOrder.nativeOrder());
+        }
+        return everUsed++;
+    }
+
+    /** How much of what is left of a name goes into a cell, from this byte on. */
+    private static int fitting(int start, int left) {
+        return left <= BYTES - start ? left : FURTHER - start;
+    }
+
+    private static int nameFrom(boolean shopper) {
+        return StorageKeys.SUBJECT_AT + (shopper ? SHOPPER_ROLE.length : 0);
+    }
+
+    private int keyLength(int first) {
+        return StorageKeys.SUBJECT_AT + Byte.toUnsignedInt(page(first).get(at(first) + LENGTH));
+    }
+
+    private int further(int cell) {
+        return page(cell).getInt(at(cell) + FURTHER);
+    }
+
+    private ByteBuffer page(int cell) {
+        return pages[cell >>> pageBits];
+    }
+
+    private int at(int cell) {
+        return (cell & ((1 << pageBits) - 1)) * BYTES;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tallowpay.store.rows;
+
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.table.Overlay;
+import dev.tallowpay.store.table.RowKind;
+import dev.tallowpay.store.table.StorageKeys;
+import dev.tallowpay.store.table.WriteBuffer.Write;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** The accounts that changed between two flushes, by their slots. Visiting changes nothing. */
+final class ChangedCells implements Overlay.Layer {
+    private static final int[] NO_CELLS = {};
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Row(byte[] key, byte[] value) implements Write {}
+
+    private final Cells cells;
+    private final int[][] slots = new int[Placement.SLOTS][];
+    private final int[] sizes = new int[Placement.SLOTS];
+    private int cellCount;
+
+    ChangedCells(Cells cells) {
+        this.cells = cells;
+        Arrays.fill(slots, NO_CELLS);
+    }
+
+    /** With the further cells of long names. */
+    int cellCount() {
+        return cellCount;
+    }
+
+    void add(int cell, byte[] owner) {
+        int slot = StorageKeys.slot(owner);
+        if (sizes[slot] == slots[slot].length) {
+            slots[slot] = Arrays.copyOf(slots[slot], Math.max(16, 2 * sizes[slot]));
+        }
+        slots[slot][sizes[slot]++] = cell;
+        cellCount += Cells.neededFor(owner);
+    }
+
+    /** Only moves need this, so it may search. */
+    void remove(int cell, byte[] owner) {
+        int slot = StorageKeys.slot(owner);
+        int place = 0;
+        while (slots[slot][place] != cell) {
+            place++;
+        }
+        slots[slot][place] = slots[slot][--sizes[slot]];
+        cellCount -= Cells.neededFor(owner);
+    }
+
+    @Override
+    public void visit(int bucket, Consumer<Write> visitor) {
+        int slot = StorageKeys.slotIfOf(bucket, RowKind.ACCOUNT);
+        if (slot < 0 || sizes[slot] == 0) {
+            return;
+        }
+        int[] changed = slots[slot];
+        // In a loop of their own, these misses of the processor's cache overlap.
+        long[] amounts = new long[sizes[slot]];
+        for (int i = 0; i < amounts.length; i++) {
+            amounts[i] = cells.amount(changed[i]);
+        }
+        FieldWriter writer = new FieldWriter();
+        for (int i = 0; i < amounts.length; i++) {
+            int cell = changed[i];
+            Balance balance = new Balance(amounts[i], 0, cells.held(cell), cells.sequence(cell));
+            visitor.accept(new Row(cells.owner(cell), balance.toRow(writer)));
+        }
+    }
+
+    void clear() {
+        for (int slot = 0; slot < slots.length; slot++) {
+            // Bursts may come to one slot after another, and arrays that were all kept would add up.
+            if (slots[slot].length > 4 * sizes[slot]) {
+                slots[slot] = NO_CELLS;
+            }
+        }
+        Arrays.fill(sizes, 0);
+        cellCount = 0;
+    }
+}

@@ -1,92 +1,132 @@
 package dev.tallowpay.store.commands;
 
-import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Cart;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Decline;
-import dev.tallowpay.store.api.v4.EditsRecord;
 import dev.tallowpay.store.requests.Answers;
+import dev.tallowpay.store.rows.Edits;
 import dev.tallowpay.store.rows.Rows;
+import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.LongUnaryOperator;
+import java.util.Arrays;
 
-/** Shoppers' carts, by their owners' keys. */
-public record Carts(Rows rows) {
+/** Shoppers' carts, by their owners' keys. An edit copies the other lines as they are. */
+public final class Carts {
     private static final int MOST_LINES = 100;
     private static final int MOST_OF_A_LINE = 10_000;
-    private static final Comparator<CartLine> ORDER = Comparator.comparing(
-                    CartLine::getMerchantBytes, ByteString.unsignedLexicographicalComparator())
-            .thenComparing(CartLine::getSkuBytes, ByteString.unsignedLexicographicalComparator());
+
+    private final FieldWriter lines = new FieldWriter();
+    private final FieldWriter writer = new FieldWriter();
+    private final Rows rows;
+
+    public Carts(Rows rows) {
+        this.rows = rows;
+    }
 
     public Cart read(byte[] shopper) {
-        return editsOf(shopper).getCart();
+        return Records.parse(Cart.parser(), Edits.of(rows.get(rowOf(shopper))).cartOrEmpty());
     }
 
     Answer add(byte[] shopper, CartLine line) {
-        return answerTo(change(shopper, line, before -> before + Integer.toUnsignedLong(line.getQuantity())));
+        return change(shopper, line, Integer.toUnsignedLong(line.getQuantity()), true);
     }
 
     Answer set(byte[] shopper, CartLine line) {
-        return answerTo(change(shopper, line, _ -> Integer.toUnsignedLong(line.getQuantity())));
+        return change(shopper, line, Integer.toUnsignedLong(line.getQuantity()), false);
     }
 
     Answer remove(byte[] shopper, CartLine line) {
-        return Answers.applied(
-                Applied.newBuilder().setCart(change(shopper, line, _ -> 0).orElseThrow()));
+        change(shopper, line, 0, false);
+        return Answers.applied(Applied.newBuilder().setCart(read(shopper)));
     }
 
     void clear(byte[] shopper) {
-        if (read(shopper).getLinesCount() > 0) {
-            put(shopper, Cart.getDefaultInstance());
+        byte[] row = rowOf(shopper);
+        Edits edits = Edits.of(rows.get(row));
+        if (edits.cartOrEmpty().length() > 0) {
+            store(row, edits, Span.EMPTY);
         }
     }
 
     public void put(byte[] shopper, Cart cart) {
-        store(shopper, editsOf(shopper), cart);
+        byte[] row = rowOf(shopper);
+        store(row, Edits.of(rows.get(row)), Span.of(cart.toByteArray()));
     }
 
-    /** Empty if the cart has no room. */
-    private Optional<Cart> change(byte[] shopper, CartLine line, LongUnaryOperator quantities) {
-        EditsRecord edits = editsOf(shopper);
-        List<CartLine> lines = new ArrayList<>(edits.getCart().getLinesList());
-        int found = Collections.binarySearch(lines, line, ORDER);
-        long quantity =
-                quantities.applyAsLong(found < 0 ? 0 : lines.remove(found).getQuantity());
-        if (quantity == 0 && found < 0) {
-            return Optional.of(edits.getCart());
+    private Answer change(byte[] shopper, CartLine line, long units, boolean adds) {
+        byte[] row = rowOf(shopper);
+        Edits edits = Edits.of(rows.get(row));
+        Span cart = edits.cartOrEmpty();
+        Span merchant = Span.of(line.getMerchant());
+        Span sku = Span.of(line.getSku());
+        Place place = placeOf(cart, merchant, sku);
+        long quantity = units + (adds ? place.quantity() : 0);
+        if (quantity == 0 && place.isNew()) {
+            return Answers.APPLIED;
         }
+        if (quantity > MOST_OF_A_LINE || (place.isNew() && place.lines() >= MOST_LINES)) {
+            return Answers.declined(Decline.Reason.CART_FULL);
+        }
+        lines.fields(cart.first(place.from()));
         if (quantity > 0) {
-            if (quantity > MOST_OF_A_LINE || (found < 0 && lines.size() >= MOST_LINES)) {
-                return Optional.empty();
-            }
-            lines.add(
-                    found < 0 ? -found - 1 : found,
-                    line.toBuilder().setQuantity((int) quantity).build());
+            lines.begin(Cart.LINES_FIELD_NUMBER)
+                    .span(CartLine.MERCHANT_FIELD_NUMBER, merchant)
+                    .span(CartLine.SKU_FIELD_NUMBER, sku)
+                    .integer(CartLine.QUANTITY_FIELD_NUMBER, quantity)
+                    .end();
         }
-        Cart cart = Cart.newBuilder().addAllLines(lines).build();
-        store(shopper, edits, cart);
-        return Optional.of(cart);
+        store(row, edits, lines.fields(cart.skip(place.to())).lend());
+        return Answers.APPLIED;
     }
 
-    private static Answer answerTo(Optional<Cart> changed) {
-        return changed.isPresent() ? Answers.APPLIED : Answers.declined(Decline.Reason.CART_FULL);
+    /** The bytes that a line has in a cart of so many, or where it belongs. */
+    private record Place(int from, int to, long quantity, int lines) {
+        boolean isNew() {
+            return from == to;
+        }
     }
 
-    private EditsRecord editsOf(byte[] shopper) {
-        return rows.get(EditsRecord.parser(), StorageKeys.row(shopper, RowKind.EDITS));
+    private static Place placeOf(Span cart, Span merchant, Span sku) {
+        int from = 0;
+        int to = 0;
+        long quantity = 0;
+        int count = 0;
+        int order = -1;
+        for (FieldReader in = new FieldReader(cart); in.next(); count++) {
+            if (order < 0) {
+                Span line = in.span();
+                int end = line.offset() + line.length() - cart.offset();
+                order = compare(FieldReader.spanOf(line, CartLine.MERCHANT_FIELD_NUMBER), merchant);
+                order = order != 0 ? order : compare(FieldReader.spanOf(line, CartLine.SKU_FIELD_NUMBER), sku);
+                from = order < 0 ? end : from;
+                to = order <= 0 ? end : from;
+                quantity = order == 0 ? FieldReader.integerOf(line, CartLine.QUANTITY_FIELD_NUMBER) : 0;
+            }
+        }
+        return new Place(from, to, quantity, count);
     }
 
-    private void store(byte[] shopper, EditsRecord edits, Cart cart) {
-        rows.put(
-                StorageKeys.row(shopper, RowKind.EDITS),
-                edits.toBuilder().setCart(cart).build().toByteArray());
+    private static int compare(Span one, Span other) {
+        return Arrays.compareUnsigned(
+                one.array(),
+                one.offset(),
+                one.offset() + one.length(),
+                other.array(),
+                other.offset(),
+                other.offset() + other.length());
+    }
+
+    private void store(byte[] row, Edits edits, Span cart) {
+        rows.put(row, new Edits(cart, edits.keyFilter()).toRow(writer));
+    }
+
+    private static byte[] rowOf(byte[] shopper) {
+        return StorageKeys.row(shopper, RowKind.EDITS);
     }
 }

@@ -1,11 +1,11 @@
 package dev.tallowpay.store.rows;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Applied;
-import dev.tallowpay.store.api.v4.EditsRecord;
 import dev.tallowpay.store.api.v4.ExpiringKeyRecord;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.SettledKey;
@@ -38,6 +38,7 @@ public final class ExpiringKeys {
     private static final int DIGEST_BYTES = 32;
     private static final int PAGES_PER_TICK = 4;
 
+    private final FieldWriter writer = new FieldWriter();
     private final Rows rows;
     private final GroupRecord.Builder group;
 
@@ -60,8 +61,7 @@ public final class ExpiringKeys {
     public @Nullable SettledKey find(byte[] owner, byte[] serial) {
         byte[] key = rowOf(owner, serial);
         if (!rows.mayExist(key)
-                || !KeyFilter.mayContain(
-                        rows.get(EditsRecord.parser(), editsOf(owner)).getKeyFilter(), key)) {
+                || !KeyFilter.mayContain(Edits.of(rows.get(editsOf(owner))).keyFilter(), key)) {
             return null;
         }
         ExpiringKeyRecord record = rows.get(ExpiringKeyRecord.parser(), key);
@@ -81,8 +81,7 @@ public final class ExpiringKeys {
     /** For any thread: brings what {@link #find} reads into memory. */
     public void fetch(byte[] owner, byte[] serial) {
         byte[] key = rowOf(owner, serial);
-        if (KeyFilter.mayContain(
-                Records.parse(EditsRecord.parser(), rows.fetch(editsOf(owner))).getKeyFilter(), key)) {
+        if (KeyFilter.mayContain(Edits.of(rows.fetch(editsOf(owner))).keyFilter(), key)) {
             ExpiringKeyRecord record = Records.parse(ExpiringKeyRecord.parser(), rows.fetch(key));
             if (!record.getSharedResult().isEmpty()) {
                 rows.fetch(resultOf(owner, record));
@@ -92,13 +91,9 @@ public final class ExpiringKeys {
 
     public void add(byte[] owner, byte[] serial, SettledKey settled) {
         byte[] key = rowOf(owner, serial);
-        EditsRecord edits = rows.get(EditsRecord.parser(), editsOf(owner));
-        rows.put(
-                editsOf(owner),
-                edits.toBuilder()
-                        .setKeyFilter(KeyFilter.with(edits.getKeyFilter(), key))
-                        .build()
-                        .toByteArray());
+        byte[] row = editsOf(owner);
+        Edits edits = Edits.of(rows.get(row));
+        rows.put(row, new Edits(edits.cart(), KeyFilter.with(edits.keyFilter(), key)).toRow(writer));
         ExpiringKeyRecord.Builder record = ExpiringKeyRecord.newBuilder().setSettled(settled);
         if (settled.getApplied().getSerializedSize() >= LEAST_SHARED_BYTES) {
             record.setSharedResult(share(owner, settled.getApplied()))
@@ -182,10 +177,10 @@ public final class ExpiringKeys {
     private void keep(byte[] key, ExpiringKeyRecord.Builder record) {
         long dueMillis = group.getLogTimeMs() + RETENTION_MILLIS;
         rows.put(key, record.setDueLogTimeMs(dueMillis).build().toByteArray());
-        queue.append(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES + key.length)
+        queue.append(Span.of(ByteBuffer.allocate(Long.BYTES + key.length)
                 .putLong(dueMillis)
                 .put(key)
-                .flip()));
+                .array()));
         nextDueMillis = Math.min(nextDueMillis, dueMillis);
     }
 

@@ -1,7 +1,6 @@
 package dev.tallowpay.store.rows;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.table.StorageKeys;
 
 /**
@@ -16,28 +15,28 @@ final class KeyFilter {
 
     private KeyFilter() {}
 
-    static boolean mayContain(ByteString filter, byte[] key) {
-        if (filter.isEmpty()) {
+    static boolean mayContain(Span filter, byte[] key) {
+        if (filter.length() == 0) {
             return false;
         }
         long hash = StorageKeys.hash(key);
         for (int probe = 0; probe < PROBES; probe++) {
             int bit = bit(hash, probe);
-            if ((filter.byteAt(bit / Byte.SIZE) & (1 << (bit % Byte.SIZE))) == 0) {
+            if ((filter.array()[filter.offset() + bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
                 return false;
             }
         }
         return true;
     }
 
-    static ByteString with(ByteString filter, byte[] key) {
-        byte[] bits = filter.isEmpty() ? new byte[BYTES] : filter.toByteArray();
+    static Span with(Span filter, byte[] key) {
+        byte[] bits = filter.length() == 0 ? new byte[BYTES] : filter.toByteArray();
         long hash = StorageKeys.hash(key);
         for (int probe = 0; probe < PROBES; probe++) {
             int bit = bit(hash, probe);
             bits[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
         }
-        return UnsafeByteOperations.unsafeWrap(bits);
+        return Span.of(bits);
     }
 
     private static int bit(long hash, int probe) {

@@ -45,7 +45,9 @@ class SameAsReleasedTest {
             List<Replica> shards = List.of(one, other);
             shards.forEach(shard -> shard.stamp(format));
             for (int step = 0; step < STEPS; step++) {
-                List<Request> writes = Stream.generate(requests::write).limit(random.nextInt(1, 6)).toList();
+                List<Request> writes = Stream.generate(requests::write)
+                        .limit(random.nextInt(1, 6))
+                        .toList();
                 for (Replica shard : shards) {
                     List<Answer> answers = commit(shard, step, writes);
                     for (int i = 0; i < writes.size(); i++) {
@@ -70,7 +72,8 @@ class SameAsReleasedTest {
     private void settle(Replica source, Replica destination, int step) {
         for (Parcel parcel : source.ask(pull(0)).getFindings().getPulled().getParcelsList()) {
             sum.update(parcel.toByteArray());
-            Answer receipts = commit(destination, step, List.of(deliver(parcel))).getFirst();
+            Answer receipts =
+                    commit(destination, step, List.of(deliver(parcel))).getFirst();
             commit(source, step, List.of(acknowledge(receipts.getReceipts().getReceiptsList())));
         }
     }

@@ -1,5 +1,12 @@
 package dev.tallowpay.store.history;
 
+import com.sun.management.ThreadMXBean;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.recent.Sales;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.store.api.Names;
@@ -22,6 +29,8 @@ import java.util.stream.Stream;
  */
 final class HistoryBenchmark {
     private static final int PER_SEGMENT = 80_000;
+    private static final int WARM_SEGMENTS = 16;
+    private static final List<String> COSTS = List.of("CPU-ns to seal a checkout", "CPU-ns to merge its items", "bytes allocated to seal it", "bytes allocated to merge them", "bytes written for it");
     private static final int LOOKS = 2_000_000;
 
     private HistoryBenchmark() {}
@@ -29,63 +38,84 @@ final class HistoryBenchmark {
     /** Takes the folder, the millions, the shoppers, and the MiB for filters. */
     static void main(String[] args) throws IOException {
         Path folder = Files.createDirectory(Path.of(args[0]));
-        long segments = Long.parseLong(args[1]) * 1_000_000 / PER_SEGMENT;
-        Checkouts checkouts = new Checkouts(Integer.parseInt(args[2]), 10_000);
+        int segments = (int) (Double.parseDouble(args[1]) * 1_000_000 / PER_SEGMENT);
+        Sales sales = new Sales(Integer.parseInt(args[2]));
         long memoryBytes = Long.parseLong(args[3]) << 20;
         String name = "";
         try (FileHistory history = FileHistory.open(folder, name, memoryBytes, new FakeArchive())) {
-            for (int segment = 0; segment < segments; segment++) {
-                IntFunction<SlotHistory> next = checkouts.next(PER_SEGMENT);
-                FileHistoryTest.save(history);
-                history.seal(segment, 0, next);
-                history.archived(Archived.newBuilder()
-                        .setSegment(segment)
-                        .setObject(ObjectRef.getDefaultInstance())
-                        .build());
-                history.dropLocalCopy(segment);
+            for (int segment = 0; segment < WARM_SEGMENTS; segment++) {
+                seal(history, segment, sales);
+            }
+            history.settle();
+            long[] before = costs();
+            for (int segment = WARM_SEGMENTS; segment < segments; segment++) {
+                seal(history, segment, sales);
             }
             history.settle();
             name = FileHistoryTest.save(history);
-            double count = (double) segments * PER_SEGMENT;
-            print("bytes left for a checkout", history.sizeBytes() / count);
-            print("CPU-ns to seal it", cpuNanos("seal") / count);
+            long[] after = costs();
+            for (int i = 0; i < COSTS.size(); i++) {
+                print(COSTS.get(i), (double) (after[i] - before[i]) / (segments - WARM_SEGMENTS) / PER_SEGMENT);
+            }
+            print("bytes left for it", (double) history.sizeBytes() / segments / PER_SEGMENT);
         }
         long began = System.nanoTime();
         try (FileHistory history = FileHistory.open(folder, name, memoryBytes, SectionSource.NONE)) {
             print("ms to open", (System.nanoTime() - began) / 1e6);
             print("runs", history.files().size() - 1);
             print("MiB of filters", history.settle().indexes().filterBytes() / 1048576.0);
-            for (int round = 0; round < 3; round++) {
-                look(history, checkouts);
+            for (int together : new int[] {64, 1, 64, 1}) {
+                look(history, together);
             }
         }
     }
 
-    private static void look(History history, Checkouts checkouts) {
-        byte[][] subjects = Stream.generate(
-                        () -> Names.subject(checkouts.anyShopper()).getBytes(UTF_8))
-                .limit(1024)
-                .toArray(byte[][]::new);
-        ByteBuffer serial = ByteBuffer.wrap(checkouts.bytes(12).toByteArray());
-        int passed = 0;
-        long began = System.nanoTime();
-        for (int i = 0; i < LOOKS; i++) {
-            byte[] subject = subjects[i % subjects.length];
-            passed += history.mayHaveKey(
-                            Placement.slotOf(subject),
-                            subject,
-                            serial.putInt(0, i).array())
-                    ? 1
-                    : 0;
-        }
-        print("ns to look for a new key", (double) (System.nanoTime() - began) / LOOKS);
-        print("% of new keys that need the disk", 100.0 * passed / LOOKS);
+    private static void seal(FileHistory history, int segment, Sales sales) throws IOException {
+        IntFunction<SlotHistory> next = sales.next(PER_SEGMENT);
+        FileHistoryTest.save(history);
+        history.seal(segment, Sales.BASE_MS, next);
+        history.archived(Archived.newBuilder()
+                .setSegment(segment)
+                .setObject(ObjectRef.getDefaultInstance())
+                .build());
+        history.dropLocalCopy(segment);
     }
 
-    private static long cpuNanos(String thread) {
+    private static void look(History history, int together) {
+        Random random = new Random(together);
+        Span subject = Span.of("shopper:s1234567");
+        Span serial = Span.of(new byte[Names.SERIAL_BYTES]);
+        List<SoughtKey> keys = new ArrayList<>();
+        int passed = 0;
+        long began = System.nanoTime();
+        for (int i = 0; i < LOOKS; i += together) {
+            ByteBuffer.wrap(serial.array()).putInt(i);
+            keys.clear();
+            for (int slot = random.nextInt(Placement.SLOTS - together); keys.size() < together; slot++) {
+                keys.add(new SoughtKey(slot, subject, serial));
+            }
+            passed += history.mayHaveKeys(keys).cardinality();
+        }
+        print("ns to look for a new key, with " + together + " at once", (double) (System.nanoTime() - began) / LOOKS);
+        print("in 10,000 new keys need the disk", 1e4 * passed / LOOKS);
+    }
+
+    /** In the order of {@link #COSTS}. */
+    private static long[] costs() throws IOException {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        return new long[] {
+            sum("seal", threads::getThreadCpuTime),
+            sum("merge-history", threads::getThreadCpuTime),
+            sum("seal", threads::getThreadAllocatedBytes),
+            sum("merge-history", threads::getThreadAllocatedBytes),
+            Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).replace("wchar: ", ""))
+        };
+    }
+
+    private static long sum(String thread, LongUnaryOperator figure) {
         return Thread.getAllStackTraces().keySet().stream()
                 .filter(running -> running.getName().equals(thread))
-                .mapToLong(running -> ManagementFactory.getThreadMXBean().getThreadCpuTime(running.threadId()))
+                .mapToLong(running -> figure.applyAsLong(running.threadId()))
                 .sum();
     }
 

@@ -3,8 +3,12 @@ package dev.tallowpay.store.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.store.api.v4.Entry;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 
 /**
  * Ties a cursor to its event. A restore or an accepted loss gives sequences out again, so a sequence alone may name an event
@@ -15,32 +19,56 @@ public final class EventDigests {
     /** Of a cursor that is only a sequence. No event has it. */
     public static final long NONE = 0;
 
-    private EventDigests() {}
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int SHA_256_BYTES = 32;
+
+    private final MessageDigest sha256 = Names.SHA_256.get();
+    private byte[] text = new byte[128];
+    private int size;
+
+    /** For entries that are not parsed, on the thread that calls this. */
+    public EventDigests() {}
 
     public static long of(Entry entry) {
-        return of(
-                entry.getKindValue(),
-                entry.getTimeMs(),
-                entry.getChange(),
-                entry.getTransitMs(),
-                entry.getSerial().asReadOnlyByteBuffer(),
-                UTF_8.encode(Names.subject(entry.getCounterparty())));
+        byte[] serial = entry.getSerial().toByteArray();
+        byte[] counterparty = Names.subject(entry.getCounterparty()).getBytes(UTF_8);
+        return new EventDigests()
+                .begin(entry.getKindValue(), entry.getTimeMs(), entry.getChange())
+                .add(serial, 0, serial.length)
+                .add(counterparty, 0, counterparty.length)
+                .end(entry.getTransitMs());
     }
 
-    /** For an entry that is not parsed. The counterparty is given by its subject. */
-    public static long of(
-            int kind, long timeMs, long change, long transitMs, ByteBuffer serial, ByteBuffer counterparty) {
-        ByteBuffer text = ByteBuffer.allocate(4 * Long.BYTES + 1 + serial.remaining() + counterparty.remaining())
-                .putLong(kind)
-                .putLong(timeMs)
-                .putLong(change)
-                .put(serial)
-                .put(counterparty);
-        if (transitMs != 0) {
-            text.put((byte) 0).putLong(transitMs);
+    /** Then add the serial, and the counterparty's subject. */
+    public EventDigests begin(int kind, long timeMs, long change) {
+        WORD.set(text, 0, (long) kind);
+        WORD.set(text, Long.BYTES, timeMs);
+        WORD.set(text, 2 * Long.BYTES, change);
+        size = 3 * Long.BYTES;
+        return this;
+    }
+
+    public EventDigests add(byte[] bytes, int from, int length) {
+        if (size + length + 1 + Long.BYTES > text.length) {
+            text = Arrays.copyOf(text, 2 * (size + length));
         }
-        MessageDigest digest = Names.SHA_256.get();
-        digest.update(text.flip());
-        return ByteBuffer.wrap(digest.digest()).getLong() | 1;
+        System.arraycopy(bytes, from, text, size, length);
+        size += length;
+        return this;
+    }
+
+    public long end(long transitMs) {
+        if (transitMs != 0) {
+            text[size] = 0;
+            WORD.set(text, size + 1, transitMs);
+            size += 1 + Long.BYTES;
+        }
+        sha256.update(text, 0, size);
+        try {
+            sha256.digest(text, 0, SHA_256_BYTES);
+        } catch (DigestException e) {
+            throw new IllegalStateException("the array has room for a SHA-256", e);
+        }
+        return (long) WORD.get(text, 0) | 1;
     }
 }

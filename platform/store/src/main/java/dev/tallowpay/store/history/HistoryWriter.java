@@ -10,6 +10,7 @@ import dev.tallowpay.store.history.index.BlockPlace;
 import dev.tallowpay.store.history.index.IndexKeeper;
 import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.NewItems;
+import dev.tallowpay.store.history.index.RunOutput;
 import dev.tallowpay.store.history.records.ArchivedSegment;
 import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.HistoryPiece;
@@ -113,27 +114,30 @@ final class HistoryWriter implements AutoCloseable {
             return;
         }
         endReceiving();
-        try (DraftFile file = new DraftFile(folder)) {
+        try (DraftFile file = new DraftFile(folder);
+                RunOutput run = runs.beginRun()) {
+            BlockIndexer.Placer placer = frame -> {
+                file.write(frame.array(), frame.offset(), frame.length());
+                return Math.toIntExact(file.size() - frame.length());
+            };
             NewItems items = new NewItems();
             Sections sections = new Sections(baseMs);
             List<SlotExtent> grown = new ArrayList<>();
             for (int slot = 0; slot < Placement.SLOTS; slot++) {
                 SlotHistory owners = ownersOfSlot.apply(slot);
-                if (!owners.isEmpty()) {
+                if (owners.size() > 0) {
                     SlotExtent.Builder extent = extentOf(slot, seeds, segments.size());
-                    BlockIndexer indexer =
-                            new BlockIndexer(items, slot, extent.getSeed(), extent.getBlocks(), frame -> {
-                                BlockPlace place = BlockPlace.of(frame, segments.size(), Math.toIntExact(file.size()));
-                                file.write(frame.bytes());
-                                return place;
-                            });
+                    BlockIndexer indexer = new BlockIndexer(
+                            items, slot, extent.getSeed(), extent.getBlocks(), segments.size(), placer);
                     sections.write(slot, extent.getBlocks(), owners, indexer);
                     grown.add(extent.setBlocks(indexer.nextBlock()).build());
+                    items.writeTo(run);
+                    items.clear();
                 }
             }
             if (file.size() > 0) {
                 SegmentCopy copy = SegmentFiles.finish(file);
-                runs.add(items);
+                runs.add(run);
                 segments.add(SegmentRecord.newBuilder().setLocal(copy).build());
                 grown.forEach(extent -> slots.set(extent.getSlot(), extent));
             }
@@ -171,10 +175,10 @@ final class HistoryWriter implements AutoCloseable {
             receivedItems.add(new BlockPlace(
                     slot, block.getNumber(), segment, block.getOffset(), block.getBytes(), block.getChecksum()));
         } else {
-            BlockPlace place = BlockPlace.of(frame, segment, receivedBytes);
-            frame.visit(new BlockIndexer(receivedItems, slot, part.getSeed(), block.getNumber(), _ -> place));
+            frame.visit(new BlockIndexer(
+                    receivedItems, slot, part.getSeed(), block.getNumber(), segment, _ -> receivedBytes));
             received.add(frame);
-            receivedBytes += place.bytes();
+            receivedBytes += frame.bytes().length;
         }
         slots.set(
                 slot,
@@ -293,7 +297,10 @@ final class HistoryWriter implements AutoCloseable {
             }
         }
         if (receivedItems.count() > 0) {
-            runs.add(receivedItems);
+            try (RunOutput run = runs.beginRun()) {
+                receivedItems.writeTo(run);
+                runs.add(run);
+            }
             receivedItems = new NewItems();
         }
     }

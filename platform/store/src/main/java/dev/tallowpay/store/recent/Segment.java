@@ -29,6 +29,7 @@ final class Segment {
     private final AddressIndex index = new AddressIndex();
 
     private final SlotOrder order = new SlotOrder();
+    private final SlotHistory sealing = new SlotHistory();
     private int messageBytes;
 
     Segment(Arena memory, Hasher hasher) {
@@ -137,15 +138,16 @@ final class Segment {
     /** For one thread, once adding has stopped. The result is good until the next call. */
     SlotHistory ownersOf(int slot) {
         int[] addresses = order.of(slot);
-        SlotHistory history = new SlotHistory(addresses.length);
         byte[] items = pages.gather(addresses);
+        sealing.reset(items, addresses.length);
         for (int i = 0, at = 0; i < addresses.length; i++) {
             Item item = new Item(items, at);
             Span message = item.message();
-            history.add(StorageKeys.subject(item.owner()), item.sequence(), message);
+            Span subject = StorageKeys.subject(item.owner());
+            sealing.add(subject.offset(), subject.length(), item.sequence(), message.offset(), message.length());
             at = message.offset() + message.length();
         }
-        return history;
+        return sealing;
     }
 
     void clear() {

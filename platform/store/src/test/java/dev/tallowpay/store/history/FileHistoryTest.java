@@ -8,6 +8,7 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Archived;
+import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.api.v4.OrderId;
@@ -125,6 +126,27 @@ class FileHistoryTest {
 
         assertThat(passed.stream().filter(i -> i % 2 == 0)).hasSize(300);
         assertThat(passed.stream().filter(i -> i % 2 == 1)).hasSizeLessThan(5);
+    }
+
+    @Test
+    void eightRunsAreMergedOrFourThatAreSearchedOften() throws IOException {
+        Checkouts checkouts = new Checkouts(1_000, 100);
+        FileHistory history = open("a", "");
+        for (int segment = 0; segment < 12; segment++) {
+            history.seal(segment, 0, checkouts.next(1_000));
+            history.settle();
+        }
+        assertThat(history.settle().indexes().toRecords()).hasSize(1 + 4);
+
+        for (int i = 0; i < 1_000; i++) {
+            CreditQuery credit =
+                    CreditQuery.newBuilder().setSerial(checkouts.bytes(12)).build();
+            Party shopper = checkouts.anyShopper();
+            assertThat(RandomPast.fetching(() -> history.hasCredit(shopper, credit)))
+                    .isFalse();
+        }
+
+        assertThat(history.settle().indexes().toRecords()).hasSize(1 + 1);
     }
 
     @Test

@@ -1,27 +1,26 @@
 package dev.tallowpay.store.history;
 
 import com.sun.management.ThreadMXBean;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Random;
-import java.util.function.LongUnaryOperator;
 import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.recent.Sales;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.ObjectRef;
+import dev.tallowpay.store.history.index.IndexKind;
+import dev.tallowpay.store.history.index.Indexes;
 import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.recent.Sales;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Seals so many millions of checkouts for so many shoppers in a folder, and prints what that costs. Each segment counts as
@@ -30,7 +29,13 @@ import java.util.stream.Stream;
 final class HistoryBenchmark {
     private static final int PER_SEGMENT = 80_000;
     private static final int WARM_SEGMENTS = 16;
-    private static final List<String> COSTS = List.of("CPU-ns to seal a checkout", "CPU-ns to merge its items", "bytes allocated to seal it", "bytes allocated to merge them", "bytes written for it");
+    private static final List<String> COSTS = List.of(
+            "CPU-ns to seal a checkout",
+            "CPU-ns to merge its items",
+            "bytes allocated to seal it",
+            "bytes allocated to merge them",
+            "bytes written for it");
+    private static final int SEARCHES = 50_000;
     private static final int LOOKS = 2_000_000;
 
     private HistoryBenchmark() {}
@@ -67,6 +72,8 @@ final class HistoryBenchmark {
             for (int together : new int[] {64, 1, 64, 1}) {
                 look(history, together);
             }
+            search(history.settle().indexes());
+            search(history.settle().indexes());
         }
     }
 
@@ -98,6 +105,16 @@ final class HistoryBenchmark {
         }
         print("ns to look for a new key, with " + together + " at once", (double) (System.nanoTime() - began) / LOOKS);
         print("in 10,000 new keys need the disk", 1e4 * passed / LOOKS);
+    }
+
+    private static void search(Indexes indexes) throws IOException {
+        Random random = new Random();
+        long began = System.nanoTime();
+        for (int i = 0; i < SEARCHES; i++) {
+            indexes.find(IndexKind.CREDITS, random.nextInt(Placement.SLOTS), random.nextLong(1L << 40), 0)
+                    .next();
+        }
+        print("ns to search all runs for an order", (double) (System.nanoTime() - began) / SEARCHES);
     }
 
     /** In the order of {@link #COSTS}. */

@@ -16,16 +16,18 @@ public final class Owners {
 
     public static List<OwnerHistory> of(SlotHistory slot) {
         Map<String, OwnerHistory.Builder> owners = new LinkedHashMap<>();
-        for (SlotHistory.Item item : slot.sorted()) {
+        slot.sort();
+        for (int place = 0; place < slot.size(); place++) {
+            long sequence = slot.sequence(place);
             OwnerHistory.Builder owner = owners.computeIfAbsent(
-                    item.subject().text(),
+                    slot.subject(place).text(),
                     subject -> OwnerHistory.newBuilder()
                             .setOwner(Build.party(subject))
-                            .setFirstSequence(item.sequence()));
-            if (item.sequence() == 0) {
-                owner.addKeys(Records.parse(SettledKey.parser(), item.message()));
+                            .setFirstSequence(sequence));
+            if (sequence == 0) {
+                owner.addKeys(Records.parse(SettledKey.parser(), slot.message(place)));
             } else {
-                owner.addEntries(Records.parse(Entry.parser(), item.message()));
+                owner.addEntries(Records.parse(Entry.parser(), slot.message(place)));
             }
         }
         return owners.values().stream().map(OwnerHistory.Builder::build).toList();

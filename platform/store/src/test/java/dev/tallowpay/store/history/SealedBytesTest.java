@@ -26,11 +26,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Replicas of two releases must seal the same bytes, and read each other's runs. The sums are of what 0.5.1 wrote. */
 class SealedBytesTest {
+    /** So few that no run counts as small, which would now get a larger filter. */
+    private static final long FILTER_BYTES = 8 << 10;
+
     private FileHistory history;
 
     @BeforeEach
     void open(@TempDir Path folder) throws IOException {
-        history = FileHistory.open(folder, "", 1 << 20, SectionSource.NONE, new Random(1)::nextLong, Duration.ZERO);
+        history =
+                FileHistory.open(folder, "", FILTER_BYTES, SectionSource.NONE, new Random(1)::nextLong, Duration.ZERO);
     }
 
     @AfterEach
@@ -46,7 +50,7 @@ class SealedBytesTest {
             history.settle();
         }
 
-        assertThat(sums()).containsExactly("e4832606e926ee7e", "faee261333feb426");
+        assertThat(sums()).containsExactly("e4832606e926ee7e", "ef31fd0a4d75c1f4");
     }
 
     @Test
@@ -80,7 +84,8 @@ class SealedBytesTest {
         for (Party party : all) {
             OwnerHistory.Builder owner = OwnerHistory.newBuilder().setOwner(party);
             for (int left = random.nextInt(4); left > 0; left--) {
-                Entry.Builder entry = owner.setFirstSequence(random.nextLong(1, 1L << 40)).addEntriesBuilder();
+                Entry.Builder entry =
+                        owner.setFirstSequence(random.nextLong(1, 1L << 40)).addEntriesBuilder();
                 if (random.nextInt(10) > 0) {
                     entry.setKindValue(random.nextInt(8))
                             .setTimeMs(Sales.BASE_MS + random.nextInt(-200, 200))

@@ -14,7 +14,6 @@ import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.history.index.BlockIndexer;
-import dev.tallowpay.store.history.index.BlockPlace;
 import dev.tallowpay.store.history.index.NewItems;
 import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.OwnerPart;
@@ -113,9 +112,9 @@ class SectionsTest {
 
     private static List<BlockFrame> write(List<OwnerHistory> owners) throws IOException {
         List<BlockFrame> frames = new ArrayList<>();
-        BlockIndexer indexer = new BlockIndexer(new NewItems(), 7, 1, 100, frame -> {
-            frames.add(frame);
-            return BlockPlace.of(frame, 0, 0);
+        BlockIndexer indexer = new BlockIndexer(new NewItems(), 7, 1, 100, 0, frame -> {
+            frames.add(new BlockFrame(frame.toByteArray()));
+            return 0;
         });
         new Sections(BASE_MS).write(7, 100, SlotHistory.of(owners), indexer);
         return frames;

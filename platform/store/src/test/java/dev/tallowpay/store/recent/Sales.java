@@ -54,7 +54,8 @@ public final class Sales {
                     .addLines(LINE)
                     .addLines(LINE);
             Entry credit = entry.setCounterparty(shopper).setChange(1998).build();
-            Entry debit = entry.setCounterparty(merchant).setChange(-1998).setKey(key).build();
+            Entry debit =
+                    entry.setCounterparty(merchant).setChange(-1998).setKey(key).build();
             segment.addEntry(StorageKeys.owner(shopper), ++sequences[payer], serial.toByteArray(), FlatEntry.of(debit));
             segment.addEntry(StorageKeys.owner(merchant), ++sequences[payee], Item.NO_KEY, FlatEntry.of(credit));
         }

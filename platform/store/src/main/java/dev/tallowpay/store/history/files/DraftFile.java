@@ -42,9 +42,13 @@ public final class DraftFile implements AutoCloseable {
     }
 
     public void write(byte[] bytes) throws IOException {
-        for (int at = 0; at < bytes.length; ) {
-            int count = Math.min(buffer.remaining(), bytes.length - at);
-            buffer.put(bytes, at, count);
+        write(bytes, 0, bytes.length);
+    }
+
+    public void write(byte[] bytes, int from, int length) throws IOException {
+        for (int at = 0; at < length; ) {
+            int count = Math.min(buffer.remaining(), length - at);
+            buffer.put(bytes, from + at, count);
             at += count;
             size += count;
             if (!buffer.hasRemaining()) {

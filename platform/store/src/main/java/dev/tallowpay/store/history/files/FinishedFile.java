@@ -77,7 +77,11 @@ public record FinishedFile(Path path, FileChannel channel) implements AutoClosea
     }
 
     public byte[] read(long offset, int count) throws IOException {
-        byte[] bytes = new byte[count];
+        return read(offset, new byte[count], count);
+    }
+
+    /** Into the beginning of the array, which it returns. */
+    public byte[] read(long offset, byte[] bytes, int count) throws IOException {
         for (int at = 0; at < count; ) {
             int read = readSome(ByteBuffer.wrap(bytes, at, Math.min(STEP_BYTES, count - at)), offset + at);
             if (read < 0) {

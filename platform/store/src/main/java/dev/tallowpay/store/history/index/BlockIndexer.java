@@ -1,38 +1,42 @@
 package dev.tallowpay.store.history.index;
 
-import com.google.protobuf.WireFormat;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.BlockVisitor;
 import dev.tallowpay.store.history.segment.EntryNames;
+import dev.tallowpay.store.requests.Parties;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the items for a slot's blocks, which come one after the other. */
 public final class BlockIndexer implements BlockVisitor {
-    /** Stores a frame, and says where. */
+    /** Stores a frame in the segment, and returns its offset. */
     public interface Placer {
-        BlockPlace place(BlockFrame frame) throws IOException;
+        int place(Span frame) throws IOException;
     }
 
+    private final EventDigests digests = new EventDigests();
     private final NewItems items;
     private final int slot;
     private final long seed;
+    private final int segment;
     private final Placer placer;
     private int block;
-    private Span owner = Span.EMPTY;
+    private Span subject = Span.EMPTY;
     private boolean isShopper;
     private long ownerHash;
     private long lastSequence;
     private @Nullable EntryNames last;
 
-    public BlockIndexer(NewItems items, int slot, long seed, int firstBlock, Placer placer) {
+    public BlockIndexer(NewItems items, int slot, long seed, int firstBlock, int segment, Placer placer) {
         this.items = items;
         this.slot = slot;
         this.seed = seed;
+        this.segment = segment;
         this.placer = placer;
         block = firstBlock;
     }
@@ -42,10 +46,10 @@ public final class BlockIndexer implements BlockVisitor {
     }
 
     @Override
-    public void owner(Span subject, Span party) throws IOException {
+    public void owner(Span next, int role) throws IOException {
         endOwner();
-        owner = party;
-        isShopper = WireFormat.getTagFieldNumber(party.array()[party.offset()]) == Party.SHOPPER_FIELD_NUMBER;
+        subject = next;
+        isShopper = role == Party.SHOPPER_FIELD_NUMBER;
         ownerHash = IndexHashes.owner(seed, subject);
     }
 
@@ -53,16 +57,16 @@ public final class BlockIndexer implements BlockVisitor {
     public void entry(long sequence, EntryNames entry) throws IOException {
         lastSequence = sequence;
         last = entry;
-        if (entry.key().length() > 0) {
-            addKey(entry.keySerial());
+        if (entry.hasKey()) {
+            addKey(IndexHashes.key(seed, ownerHash, entry.keySerial()));
         }
         switch (entry.kind()) {
-            case TOP_UP -> addCredit(entry.counterparty(), entry);
+            case TOP_UP -> addCredit(entry);
             case ORDER, REFUND, CAPTURE, VOID, EXPIRY -> {
                 if (!isShopper) {
-                    addCredit(entry.counterparty(), entry);
+                    addCredit(entry);
                 } else if (!entry.hasSerialOfItsKey()) {
-                    addCredit(owner, entry);
+                    addOwnOrder(entry);
                 }
             }
             case PAYOUT, LOSS, UNRECOGNIZED -> {}
@@ -71,29 +75,41 @@ public final class BlockIndexer implements BlockVisitor {
 
     @Override
     public void key(SettledKey settled) {
-        addKey(Span.of(Names.serial(settled.getKey().getText()).toByteArray()));
+        addKey(IndexHashes.key(
+                seed,
+                ownerHash,
+                Span.of(Names.serial(settled.getKey().getText()).toByteArray())));
     }
 
     @Override
-    public void block(BlockFrame frame) throws IOException {
+    public void block(Span frame) throws IOException {
         endOwner();
-        items.add(placer.place(frame));
-        block++;
+        items.add(new BlockPlace(
+                slot, block++, segment, placer.place(frame), frame.length(), BlockFrame.checksumIn(frame)));
     }
 
-    private void addKey(Span serial) {
-        items.add(IndexKind.KEYS, slot, IndexHashes.key(seed, ownerHash, serial), block, 0);
+    private void addKey(long hash) {
+        items.add(IndexKind.KEYS, slot, hash, block, 0);
     }
 
-    private void addCredit(Span payer, EntryNames entry) throws IOException {
-        items.add(IndexKind.CREDITS, slot, IndexHashes.credit(seed, ownerHash, payer, entry.serial()), block, 0);
+    private void addCredit(EntryNames entry) throws IOException {
+        addCredit(IndexHashes.credit(seed, ownerHash, entry.counterparty(), entry.serial()));
+    }
+
+    private void addOwnOrder(EntryNames entry) throws IOException {
+        Party shopper =
+                Names.shopper(Parties.idOf(subject, Party.SHOPPER_FIELD_NUMBER).text());
+        addCredit(IndexHashes.credit(seed, ownerHash, Span.of(shopper.toByteArray()), entry.serial()));
+    }
+
+    private void addCredit(long hash) {
+        items.add(IndexKind.CREDITS, slot, hash, block, 0);
     }
 
     private void endOwner() throws IOException {
         if (last != null) {
             items.add(IndexKind.PAGES, slot, ownerHash, lastSequence, block);
-            long hash = IndexHashes.lastEntry(seed, ownerHash, lastSequence, last.digest());
-            items.add(IndexKind.CREDITS, slot, hash, block, 0);
+            addCredit(IndexHashes.lastEntry(seed, ownerHash, lastSequence, last.digest(digests)));
             last = null;
         }
     }

@@ -5,7 +5,6 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Party;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Callers choose the names, so each slot's hashes have a seed that they cannot know. Every hit but that of a last entry is confirmed in its block. */
@@ -37,26 +36,38 @@ public final class IndexHashes {
 
     /** It counts only for its own block, so a wrong entry has one chance in 2^40 for each item of that block. */
     public static long lastEntry(long seed, long owner, long sequence, long digest) {
-        byte[] entry = ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(sequence)
-                .putLong(digest)
-                .array();
-        return absorb(seed, owner, Span.of(entry)) >>> (Long.SIZE - CREDIT_BITS);
+        long state = absorb(seed, owner + 2 * Long.BYTES, Long.reverseBytes(sequence));
+        return end(seed, absorb(seed, state, Long.reverseBytes(digest)), 0) >>> (Long.SIZE - CREDIT_BITS);
     }
 
     private static long absorb(long seed, long before, Span name) {
-        long state = before + name.length();
-        byte[] bytes = name.array();
-        int at = name.offset();
-        int end = at + name.length();
+        return absorb(seed, before, name.array(), name.offset(), name.length());
+    }
+
+    private static long absorb(long seed, long before, byte[] bytes, int from, int length) {
+        long state = before + length;
+        int at = from;
+        int end = from + length;
         for (; at + Long.BYTES <= end; at += Long.BYTES) {
-            state = fold((long) WORD.get(bytes, at) ^ seed, state ^ ODD);
+            state = absorb(seed, state, (long) WORD.get(bytes, at));
         }
         long rest = 0;
-        for (; at < end; at++) {
-            rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
+        if (end >= Long.BYTES) {
+            rest = Long.reverseBytes((long) WORD.get(bytes, end - Long.BYTES)) & ((1L << (Byte.SIZE * (end - at))) - 1);
+        } else {
+            for (; at < end; at++) {
+                rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
+            }
         }
-        return fold(fold(rest ^ seed, state ^ ODD), ODD);
+        return end(seed, state, rest);
+    }
+
+    private static long absorb(long seed, long state, long word) {
+        return fold(word ^ seed, state ^ ODD);
+    }
+
+    private static long end(long seed, long state, long rest) {
+        return fold(absorb(seed, state, rest), ODD);
     }
 
     private static long fold(long left, long right) {

@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes each set of runs from the one before, and holds the current one. Use it from one thread. */
 public final class IndexKeeper implements AutoCloseable {
-    /** So many runs of about one size are merged. An item is then written about seven times on its way to 400 million keys. */
-    private static final int FAN_IN = 4;
+    /** So many runs of about one size are merged. An item is then written five times on its way to 400 million keys. */
+    private static final int FAN_IN = 8;
+
+    /** A search may read every run. So half as many are merged once searches have spent on them what that costs. */
+    private static final int SEARCHED_FAN_IN = FAN_IN / 2;
+
+    /** Merging a page takes as long as so many reads. */
+    private static final int READS_PER_MERGED_PAGE = 8;
 
     private final Path folder;
     private final long filterBytes;
@@ -34,11 +40,13 @@ public final class IndexKeeper implements AutoCloseable {
         open(stored.getName(), Slots.parse(stored.getDropped()), List.of());
     }
 
+    public RunOutput beginRun() throws IOException {
+        return new RunOutput(folder, filterBytes);
+    }
+
     /** Changes nothing if it fails. */
-    public void add(NewItems items) throws IOException {
-        if (items.count() > 0) {
-            open(RunOutput.write(folder, items.sorted(), items.keys(), filterBytes), Slots.NONE, List.of());
-        }
+    public void add(RunOutput run) throws IOException {
+        open(run.finish(), Slots.NONE, List.of());
     }
 
     public void drop(Slots slots) {
@@ -54,9 +62,13 @@ public final class IndexKeeper implements AutoCloseable {
         List<Indexes.Run> idle = runs.reversed().stream()
                 .filter(run -> merges.stream().noneMatch(merge -> merge.reads(run.file())))
                 .toList();
-        for (int i = 0; i + FAN_IN <= idle.size(); i++) {
-            if (bytesOf(idle.get(i + FAN_IN - 1)) < (FAN_IN - 1) * bytesOf(idle.get(i))) {
-                return begin(idle.subList(i, i + FAN_IN));
+        for (int count : new int[] {FAN_IN, SEARCHED_FAN_IN}) {
+            for (int i = 0; i + count <= idle.size(); i++) {
+                List<Indexes.Run> some = idle.subList(i, i + count);
+                if (bytesOf(some.getLast()) < (count / 2 + 1) * bytesOf(some.getFirst())
+                        && (count == FAN_IN || searchesWouldRepay(some))) {
+                    return begin(some);
+                }
             }
         }
         return idle.stream()
@@ -119,6 +131,14 @@ public final class IndexKeeper implements AutoCloseable {
             }
             largest.get().halveFilter();
         }
+    }
+
+    private static boolean searchesWouldRepay(List<Indexes.Run> merged) {
+        return merged.stream().mapToLong(run -> run.file().reads()).sum()
+                > READS_PER_MERGED_PAGE
+                        * merged.stream()
+                                .mapToLong(run -> run.file().footer().pages())
+                                .sum();
     }
 
     private static long bytesOf(Indexes.Run run) {

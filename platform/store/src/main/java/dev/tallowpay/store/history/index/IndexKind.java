@@ -14,6 +14,9 @@ public enum IndexKind {
     /** The hash of an owner, the last of its sequences in a block, and that block. */
     PAGES(true);
 
+    /** A constant, so that the compiler need not divide. */
+    static final int COUNT = 4;
+
     private static final IndexKind[] ALL = values();
 
     private final boolean hasValues;
@@ -24,15 +27,15 @@ public enum IndexKind {
 
     /** A partition is one index of one slot. */
     int partition(int slot) {
-        return slot * ALL.length + ordinal();
+        return slot * COUNT + ordinal();
     }
 
     static IndexKind of(int partition) {
-        return ALL[partition % ALL.length];
+        return ALL[partition % COUNT];
     }
 
     static int slotOf(int partition) {
-        return partition / ALL.length;
+        return partition / COUNT;
     }
 
     boolean hasValues() {

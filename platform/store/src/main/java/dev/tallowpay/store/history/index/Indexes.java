@@ -33,7 +33,7 @@ public final class Indexes {
         }
         try {
             for (Run run : runs) {
-                run.file().filter().touch(hashes, hashes.length);
+                run.file().filter().touch(hashes, 0, hashes.length);
             }
             for (Run run : runs) {
                 run.file().filter().mark(hashes, passed);

@@ -4,21 +4,27 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The items of several cursors, in one order. */
+/** The items of several cursors over one partition, in one order. It is a tournament, whose nodes each keep their loser. */
 final class MergedCursor extends ItemCursor {
-    private final ItemCursor[] inputs;
-    private int left;
+    /** With the greatest key, the rank of an input that has ended. */
+    private static final long ENDED = Long.MAX_VALUE;
 
-    /** The input that stands on the current item. */
+    private final ItemCursor[] inputs;
+
+    /** Node 1 is the root, and the children of node n are 2n and 2n + 1. The inputs are the leaves. */
+    private final int[] losers;
+
+    private final long[] keys;
+    private final long[] ranks;
+
+    /** The input that stands on the current item, or -1 before the first. */
     private int least = -1;
 
-    MergedCursor(List<? extends ItemCursor> cursors) throws IOException {
-        inputs = new ItemCursor[cursors.size()];
-        for (ItemCursor cursor : cursors) {
-            if (cursor.next()) {
-                inputs[left++] = cursor;
-            }
-        }
+    MergedCursor(List<? extends ItemCursor> cursors) {
+        inputs = cursors.toArray(ItemCursor[]::new);
+        losers = new int[inputs.length];
+        keys = new long[inputs.length];
+        ranks = new long[inputs.length];
     }
 
     @Override
@@ -27,23 +33,64 @@ final class MergedCursor extends ItemCursor {
         return inputs[least].source();
     }
 
+    /** After the end it begins again, for inputs that have gone on to another partition. */
     @Override
     public boolean next() throws IOException {
-        if (least >= 0 && !inputs[least].next()) {
-            inputs[least] = inputs[--left];
+        if (inputs.length == 0) {
+            return false;
         }
-        least = left - 1;
-        if (least < 0) {
+        least = least < 0 ? winnerBelow(1) : replay(least);
+        if (ranks[least] == ENDED) {
+            least = -1;
             return false;
         }
         ItemCursor first = inputs[least];
-        for (int i = 0; i < left - 1; i++) {
-            if (inputs[i].compareTo(first.partition, first.key, first.rank) < 0) {
-                least = i;
-                first = inputs[i];
-            }
-        }
         standOn(first.partition, first.key, first.rank, first.value);
         return true;
+    }
+
+    private int winnerBelow(int node) throws IOException {
+        if (node >= inputs.length) {
+            advance(node - inputs.length);
+            return node - inputs.length;
+        }
+        int left = winnerBelow(2 * node);
+        int right = winnerBelow(2 * node + 1);
+        boolean leftWins = onesIfBefore(keys[left], ranks[left], keys[right], ranks[right]) != 0;
+        losers[node] = leftWins ? right : left;
+        return leftWins ? left : right;
+    }
+
+    /** Without branches, since keys are hashes and the processor cannot guess who wins. */
+    private int replay(int input) throws IOException {
+        advance(input);
+        int winner = input;
+        long winningKey = keys[input];
+        long winningRank = ranks[input];
+        for (int node = (input + inputs.length) >>> 1; node > 0; node >>>= 1) {
+            int rival = losers[node];
+            long rivalKey = keys[rival];
+            long rivalRank = ranks[rival];
+            long ifBeaten = onesIfBefore(rivalKey, rivalRank, winningKey, winningRank);
+            int swap = (rival ^ winner) & (int) ifBeaten;
+            losers[node] = rival ^ swap;
+            winner ^= swap;
+            winningKey ^= (rivalKey ^ winningKey) & ifBeaten;
+            winningRank ^= (rivalRank ^ winningRank) & ifBeaten;
+        }
+        return winner;
+    }
+
+    private void advance(int input) throws IOException {
+        ItemCursor cursor = inputs[input];
+        boolean more = cursor.next();
+        keys[input] = more ? cursor.key : -1;
+        ranks[input] = more ? cursor.rank : ENDED;
+    }
+
+    /** The borrow of a subtraction of 128 bits. Ranks are not negative. */
+    private static long onesIfBefore(long key, long rank, long otherKey, long otherRank) {
+        long difference = key - otherKey + ((rank - otherRank) >> (Long.SIZE - 1));
+        return ((~key & otherKey) | (~(key ^ otherKey) & difference)) >> (Long.SIZE - 1);
     }
 }

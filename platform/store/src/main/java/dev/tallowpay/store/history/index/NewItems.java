@@ -1,99 +1,85 @@
 package dev.tallowpay.store.history.index;
 
-import dev.tallowpay.store.api.Placement;
+import java.io.IOException;
 import java.util.Arrays;
 
-/** Gathers the items of a new run. */
+/** Gathers items for a new run, in any order. */
 public final class NewItems {
-    /** A key, a rank and a value. */
-    private static final int WIDTH = 3;
+    /** A partition, a key, a rank and a value. */
+    private static final int WIDTH = 4;
 
-    private static final int PARTITIONS = Placement.SLOTS * IndexKind.values().length;
-
-    private final long[][] items = new long[PARTITIONS][];
-    private final int[] used = new int[PARTITIONS];
+    private long[] items = new long[64 * WIDTH];
+    private long[] order = {};
     private int count;
-    private int keys;
-
-    public NewItems() {
-        Arrays.fill(items, new long[0]);
-    }
 
     public int count() {
         return count;
     }
 
     public void add(IndexKind kind, int slot, long key, long rank, long value) {
-        int partition = kind.partition(slot);
-        int at = used[partition];
-        if (at == items[partition].length) {
-            items[partition] = Arrays.copyOf(items[partition], Math.max(8 * WIDTH, 2 * at));
-        }
-        items[partition][at] = key;
-        items[partition][at + 1] = rank;
-        items[partition][at + 2] = value;
-        used[partition] += WIDTH;
-        count++;
-        keys += kind == IndexKind.KEYS ? 1 : 0;
+        int at = WIDTH * count++;
+        long[] own = at < items.length ? items : grow();
+        own[at] = kind.partition(slot);
+        own[at + 1] = key;
+        own[at + 2] = rank;
+        own[at + 3] = value;
     }
 
     public void add(BlockPlace place) {
         add(IndexKind.PLACES, place.slot(), place.number(), place.rank(), place.value());
     }
 
-    int keys() {
-        return keys;
-    }
-
-    ItemCursor sorted() {
-        return new ItemCursor() {
-            private long[] order = {};
-            private int given;
-            private int current = -1;
-
-            @Override
-            public boolean next() {
-                while (given == order.length) {
-                    if (current + 1 == PARTITIONS) {
-                        return false;
-                    }
-                    order = orderOf(++current);
-                    given = 0;
-                }
-                int at = (int) order[given++];
-                standOn(current, items[current][at], items[current][at + 1], items[current][at + 2]);
-                return true;
-            }
-        };
-    }
-
-    /** The low half of each is an item's place. The first 32 bits of their keys leave few to be put right. */
-    private long[] orderOf(int partition) {
-        long[] own = items[partition];
-        long[] order = new long[used[partition] / WIDTH];
-        long allKeys = 0;
-        for (int i = 0; i < order.length; i++) {
-            allKeys |= own[i * WIDTH];
+    /** Their slots must come after those that the run has. */
+    public void writeTo(RunOutput run) throws IOException {
+        sort();
+        for (int i = 0; i < count; i++) {
+            int at = (int) order[i];
+            run.add((int) items[at], items[at + 1], items[at + 2], items[at + 3]);
         }
-        int unusedBits = Long.numberOfLeadingZeros(allKeys);
-        Arrays.setAll(
-                order,
-                i -> (((own[i * WIDTH] << unusedBits) ^ Long.MIN_VALUE) & (-1L << Integer.SIZE)) | ((long) i * WIDTH));
-        Arrays.sort(order);
-        for (int i = 1; i < order.length; i++) {
-            long moved = order[i];
+    }
+
+    public void clear() {
+        count = 0;
+    }
+
+    private long[] grow() {
+        items = Arrays.copyOf(items, 2 * items.length);
+        return items;
+    }
+
+    /** Sorts numbers that hold an item's partition, the first bits of its key and its place. That leaves few to be put right. */
+    private void sort() {
+        order = order.length < count ? new long[items.length / WIDTH] : order;
+        long[] allKeys = new long[IndexKind.COUNT];
+        long differing = 0;
+        for (int at = 0; at < count * WIDTH; at += WIDTH) {
+            allKeys[(int) items[at] % IndexKind.COUNT] |= items[at + 1];
+            differing |= items[at] ^ items[0];
+        }
+        int keyBits = Long.numberOfLeadingZeros(differing) - 1;
+        long place = -1L >>> Long.numberOfLeadingZeros((long) count * WIDTH);
+        for (int i = 0, at = 0; i < count; i++, at += WIDTH) {
+            long key = items[at + 1] << Long.numberOfLeadingZeros(allKeys[(int) items[at] % IndexKind.COUNT]);
+            order[i] = (((items[at] << keyBits) | (key >>> (Long.SIZE - keyBits))) & Long.MAX_VALUE & ~place) | at;
+        }
+        Arrays.sort(order, 0, count);
+        long before = -1;
+        for (int i = 0; i < count; i++) {
+            long sorted = order[i];
+            int at = (int) (sorted & place);
             int to = i;
-            for (; to > 0 && isBefore(own, (int) moved, (int) order[to - 1]); to--) {
+            for (; (sorted & ~place) == before && to > 0 && isBefore(at, (int) order[to - 1]); to--) {
                 order[to] = order[to - 1];
             }
-            order[to] = moved;
+            order[to] = at;
+            before = sorted & ~place;
         }
-        return order;
     }
 
-    private static boolean isBefore(long[] items, int one, int other) {
+    private boolean isBefore(int one, int other) {
         return items[one] == items[other]
-                ? items[one + 1] < items[other + 1]
-                : Long.compareUnsigned(items[one], items[other]) < 0;
+                && (items[one + 1] == items[other + 1]
+                        ? items[one + 2] < items[other + 2]
+                        : Long.compareUnsigned(items[one + 1], items[other + 1]) < 0);
     }
 }

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ final class RunFile {
     private final Arena arena;
     private final ByteBuffer fences;
     private final AtomicInteger holders = new AtomicInteger(1);
+    private final LongAdder reads = new LongAdder();
     private volatile RunFilter filter;
 
     @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
@@ -73,6 +76,11 @@ final class RunFile {
         return footer;
     }
 
+    /** By searches, since it was opened. */
+    long reads() {
+        return reads.sum();
+    }
+
     RunFilter filter() {
         return filter;
     }
@@ -94,6 +102,10 @@ final class RunFile {
             arena.close();
             file.close();
         }
+    }
+
+    RunScan scan(BooleanSupplier abandoned) throws IOException {
+        return new RunScan(file, footer.pages(), abandoned);
     }
 
     /** The items from one place on, as far as a key of a partition. It reads so many pages at a time. */
@@ -133,8 +145,9 @@ final class RunFile {
                     int bytes = Math.min(step, endPage - nextPage) * IndexPage.BYTES;
                     read = file.read((long) nextPage * IndexPage.BYTES, bytes);
                     readAt = 0;
+                    reads.increment();
                 }
-                page = new IndexPage(read, readAt, nextPage++, file.path());
+                page = new IndexPage().open(read, readAt, nextPage++, file.path());
                 readAt += IndexPage.BYTES;
                 if (!begun) {
                     page.skipTowards(firstPartition, firstKey, firstRank);

@@ -1,11 +1,10 @@
 package dev.tallowpay.store.history.index;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.concurrent.locks.StampedLock;
@@ -15,26 +14,28 @@ import java.util.concurrent.locks.StampedLock;
  * processor's cache. Once it is closed, it passes every key.
  */
 final class RunFilter implements AutoCloseable {
-    /** Held for reading during a look. Closing shared memory interrupts a reader, whose next read of a file would close that. */
+    /** Held for reading during a look, so that no filter's memory is freed under it. */
     static final StampedLock CLOSING = new StampedLock();
 
-    private static final ValueLayout.OfLong WORD = JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfLong WORD = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    /** Read through this, a word costs no check of its arena or bounds. Only {@link #bucketOf} makes addresses. */
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
     private static final int BUCKET_BYTES = 32;
     private static final int BYTES_PER_KEY = 2;
+    private static final int SMALL_SHARE = 32;
 
     /** So that it can be halved four times, to one bit for each key. */
     private static final int STEP_BYTES = 16 * BUCKET_BYTES;
 
-    private static final int VIEW_BITS = 30;
-    private static final int VIEW_BYTES = 1 << VIEW_BITS;
+    private static final int BATCH = 128;
     private static final long ODD = 0xD6E8FEB86659FD93L;
 
     private final Arena arena;
     private final MemorySegment memory;
 
-    /** The same memory, in views that are quicker to read. */
-    private final ByteBuffer[] views;
-
+    private final long address;
     private final long buckets;
     private boolean closed;
 
@@ -47,17 +48,13 @@ final class RunFilter implements AutoCloseable {
         arena = Arena.ofShared();
         memory = arena.allocate(bytes, BUCKET_BYTES);
         buckets = bytes / BUCKET_BYTES;
-        views = new ByteBuffer[(int) Math.ceilDiv(bytes, VIEW_BYTES)];
-        for (int i = 0; i < views.length; i++) {
-            long from = (long) i * VIEW_BYTES;
-            views[i] = memory.asSlice(from, Math.min(VIEW_BYTES, bytes - from))
-                    .asByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN);
-        }
+        address = memory.address();
     }
 
-    static RunFilter forKeys(long keys, long mostBytes) {
-        return new RunFilter((Math.min(keys * BYTES_PER_KEY, mostBytes) / STEP_BYTES + 1) * STEP_BYTES);
+    /** Most runs are small. For little memory, their filters pass a thirtieth of the new keys that another does. */
+    static long bytesFor(long keys, long mostBytes) {
+        long ample = Math.min(2 * keys * BYTES_PER_KEY, mostBytes / SMALL_SHARE);
+        return (Math.clamp(keys * BYTES_PER_KEY, ample, mostBytes) / STEP_BYTES + 1) * STEP_BYTES;
     }
 
     MemorySegment memory() {
@@ -65,28 +62,29 @@ final class RunFilter implements AutoCloseable {
     }
 
     /** Reads the hashes' buckets in so few instructions that their misses of the processor's cache overlap. */
-    void touch(long[] hashes, int count) {
+    void touch(long[] hashes, int from, int until) {
         long words = 0;
-        for (int i = 0; i < count && !closed; i++) {
-            long bucket = bucketOf(hashes[i]);
-            words |= views[(int) (bucket >>> VIEW_BITS)].get((int) bucket & (VIEW_BYTES - 1));
+        for (int i = from; i < until && !closed; i++) {
+            words |= ALL.get(WORD, bucketOf(hashes[i]));
         }
         touched = words;
     }
 
     void addAll(long[] hashes, int count) {
-        touch(hashes, count);
-        for (int i = 0; i < count; i++) {
-            add(hashes[i]);
+        for (int from = 0; from < count; from += BATCH) {
+            int until = Math.min(count, from + BATCH);
+            touch(hashes, from, until);
+            for (int i = from; i < until; i++) {
+                add(hashes[i]);
+            }
         }
     }
 
     private void add(long hash) {
         long bucket = bucketOf(hash);
-        ByteBuffer view = views[(int) (bucket >>> VIEW_BITS)];
-        int at = (int) bucket & (VIEW_BYTES - 1);
-        for (int word = 0; word < BUCKET_BYTES / Long.BYTES; word++, at += Long.BYTES) {
-            view.putLong(at, view.getLong(at) | bits(hash, word));
+        for (int word = 0; word < BUCKET_BYTES / Long.BYTES; word++) {
+            long at = bucket + (long) word * Long.BYTES;
+            ALL.set(WORD, at, ALL.get(WORD, at) | bits(hash, word));
         }
     }
 
@@ -101,10 +99,9 @@ final class RunFilter implements AutoCloseable {
 
     /** In this word and the next. One word alone passes so many keys that the processor could not guess the outcome. */
     private boolean hasBits(long hash, int word) {
-        long bucket = bucketOf(hash);
-        ByteBuffer view = views[(int) (bucket >>> VIEW_BITS)];
-        int at = ((int) bucket & (VIEW_BYTES - 1)) + word * Long.BYTES;
-        return ((~view.getLong(at) & bits(hash, word)) | (~view.getLong(at + Long.BYTES) & bits(hash, word + 1))) == 0;
+        long at = bucketOf(hash) + (long) word * Long.BYTES;
+        return ((~ALL.get(WORD, at) & bits(hash, word)) | (~ALL.get(WORD, at + Long.BYTES) & bits(hash, word + 1)))
+                == 0;
     }
 
     boolean canBeHalved() {
@@ -126,11 +123,17 @@ final class RunFilter implements AutoCloseable {
         long stamp = CLOSING.writeLock();
         closed = true;
         CLOSING.unlockWrite(stamp);
+        free();
+    }
+
+    /** In place of closing one that no other thread has seen, which need not disturb those who look at others. */
+    void free() {
         arena.close();
     }
 
+    /** Its address, which must not be read once the filter is closed. */
     private long bucketOf(long hash) {
-        return Math.unsignedMultiplyHigh(hash, buckets) * BUCKET_BYTES;
+        return address + Math.unsignedMultiplyHigh(hash, buckets) * BUCKET_BYTES;
     }
 
     /** A shift takes only the low six bits of its distance. */

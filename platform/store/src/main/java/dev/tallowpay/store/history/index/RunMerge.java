@@ -1,15 +1,13 @@
 package dev.tallowpay.store.history.index;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Writes one run for several, without the slots that they have dropped. */
 public final class RunMerge {
-    private static final int STEP_PAGES = 64;
-
     private final Path folder;
     private final List<Indexes.Run> inputs;
     private final long filterBytes;
@@ -25,10 +23,19 @@ public final class RunMerge {
         if (folder.toFile().getUsableSpace() < 2 * new Indexes(inputs).fileBytes()) {
             throw new IOException("a merge would take over half of the disk that is left");
         }
-        long keys = inputs.stream().mapToLong(run -> run.file().footer().keys()).sum();
-        ItemCursor items = new MergedCursor(
-                inputs.stream().map(run -> itemsOf(run, abandoned)).toList());
-        return RunOutput.write(folder, items, keys, filterBytes);
+        List<RunScan> scans = new ArrayList<>();
+        for (Indexes.Run input : inputs) {
+            scans.add(input.file().scan(abandoned));
+        }
+        try (RunOutput out = new RunOutput(folder, filterBytes)) {
+            out.expectKeys(
+                    inputs.stream().mapToLong(run -> run.file().footer().keys()).sum());
+            MergedCursor items = new MergedCursor(scans);
+            while (enterNextPartition(scans)) {
+                copy(items, out);
+            }
+            return out.finish();
+        }
     }
 
     List<Indexes.Run> inputs() {
@@ -39,22 +46,28 @@ public final class RunMerge {
         return inputs.stream().anyMatch(input -> input.file().equals(file));
     }
 
-    private static ItemCursor itemsOf(Indexes.Run run, BooleanSupplier abandoned) {
-        ItemCursor all = run.file().range(0, 0, 0, Short.MAX_VALUE, -1, STEP_PAGES);
-        return new ItemCursor() {
-            @Override
-            public boolean next() throws IOException {
-                while (all.next()) {
-                    if (abandoned.getAsBoolean()) {
-                        throw new InterruptedIOException("the history is closing");
-                    }
-                    if (!run.dropped().contains(IndexKind.slotOf(all.partition))) {
-                        standOn(all.partition, all.key, all.rank, all.value);
-                        return true;
-                    }
-                }
-                return false;
+    /** False if there is none. */
+    private boolean enterNextPartition(List<RunScan> scans) throws IOException {
+        int partition = RunScan.NO_PARTITION;
+        for (RunScan scan : scans) {
+            partition = Math.min(partition, scan.nextPartition());
+        }
+        if (partition == RunScan.NO_PARTITION) {
+            return false;
+        }
+        for (int i = 0; i < scans.size(); i++) {
+            RunScan scan = scans.get(i);
+            scan.enter(partition);
+            if (inputs.get(i).dropped().contains(IndexKind.slotOf(partition))) {
+                while (scan.next()) {}
             }
-        };
+        }
+        return true;
+    }
+
+    private static void copy(MergedCursor items, RunOutput out) throws IOException {
+        while (items.next()) {
+            out.add(items.partition, items.key, items.rank, items.value);
+        }
     }
 }

@@ -17,18 +17,22 @@ import org.jspecify.annotations.Nullable;
 public record BlockFrame(byte[] bytes) {
     private static final int NUMBER_AT = Short.BYTES;
     private static final int LENGTH_AT = NUMBER_AT + Integer.BYTES;
-    private static final int BODY_AT = LENGTH_AT + Integer.BYTES;
+    static final int BODY_AT = LENGTH_AT + Integer.BYTES;
     private static final int OVERHEAD = BODY_AT + Integer.BYTES;
 
-    static BlockFrame of(int slot, int number, Span block) {
-        byte[] bytes = new byte[OVERHEAD + block.length()];
-        ByteBuffer frame = ByteBuffer.wrap(bytes);
-        frame.putShort((short) slot)
+    /** Of a block that lies from {@link #BODY_AT} to that end. The array must have room for the checksum. */
+    static Span around(byte[] bytes, int end, int slot, int number) {
+        int length = end + Integer.BYTES;
+        ByteBuffer.wrap(bytes)
+                .putShort((short) slot)
                 .putInt(number)
-                .putInt(bytes.length)
-                .put(block.array(), block.offset(), block.length());
-        frame.putInt(checksumOf(bytes, 0, bytes.length));
-        return new BlockFrame(bytes);
+                .putInt(length)
+                .putInt(end, checksumOf(bytes, 0, length));
+        return new Span(bytes, 0, length);
+    }
+
+    public static int checksumIn(Span frame) {
+        return ByteBuffer.wrap(frame.array()).getInt(frame.offset() + frame.length() - Integer.BYTES);
     }
 
     /** Null unless a whole frame begins there. */
@@ -63,7 +67,7 @@ public record BlockFrame(byte[] bytes) {
     }
 
     public int checksum() {
-        return ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES);
+        return checksumIn(Span.of(bytes));
     }
 
     /** Its entries are as they are stored: dated from its base, and without the serials that follow from their keys. */
@@ -89,22 +93,27 @@ public record BlockFrame(byte[] bytes) {
     }
 
     public void visit(BlockVisitor visitor) throws IOException {
+        EntryNames names = new EntryNames();
         long baseMs = 0;
         for (WireFields block = body(); block.next(); ) {
             baseMs = block.number == Block.BASE_MS_FIELD_NUMBER ? block.varint : baseMs;
             long sequence = 0;
             for (WireFields part = block.inner(); part.next(); ) {
                 switch (part.number) {
-                    case OwnerHistory.OWNER_FIELD_NUMBER ->
-                        visitor.owner(Span.of(Names.subject(part.parse(Party.parser()))), part.contents());
+                    case OwnerHistory.OWNER_FIELD_NUMBER -> {
+                        Party owner = part.parse(Party.parser());
+                        visitor.owner(
+                                Span.of(Names.subject(owner)),
+                                owner.getRoleCase().getNumber());
+                    }
                     case OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER -> sequence = part.varint;
                     case OwnerHistory.ENTRIES_FIELD_NUMBER ->
-                        visitor.entry(sequence++, EntryNames.read(part.inner(), baseMs));
+                        visitor.entry(sequence++, names.read(bytes, part.from, part.until, baseMs));
                     default -> visitor.key(part.parse(SettledKey.parser()));
                 }
             }
         }
-        visitor.block(this);
+        visitor.block(Span.of(bytes));
     }
 
     private WireFields body() {

@@ -156,7 +156,9 @@ public final class OwnerPart {
     }
 
     private ByteString serialOf(Range entry) throws InvalidProtocolBufferException {
-        Span serial = EntryNames.read(fieldsOf(entry), baseMs).serial();
+        Span serial = new EntryNames()
+                .read(bytes, entry.from(), entry.until(), baseMs)
+                .serial();
         return UnsafeByteOperations.unsafeWrap(serial.array(), serial.offset(), serial.length());
     }
 

@@ -1,7 +1,9 @@
 package dev.tallowpay.store.history.segment;
 
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Block;
 import dev.tallowpay.store.api.v4.Entry;
@@ -21,6 +23,7 @@ public final class Sections {
     private final long baseMs;
     private final Buffer block = new Buffer();
     private final Buffer part = new Buffer();
+    private final EntryNames names = new EntryNames();
 
     public Sections(long baseMs) {
         this.baseMs = baseMs;
@@ -28,54 +31,52 @@ public final class Sections {
 
     public void write(int slot, int firstBlock, SlotHistory history, BlockVisitor visitor) throws IOException {
         int number = firstBlock;
-        SlotHistory.Item last = null;
-        for (SlotHistory.Item item : history.sorted()) {
-            if (last != null && last.compareOwners(item) != 0) {
+        block.size = BlockFrame.BODY_AT;
+        history.sort();
+        for (int place = 0; place < history.size(); place++) {
+            if (history.followsAnotherOwner(place)) {
                 closePart();
             }
-            last = item;
-            if (block.size + part.size >= BLOCK_BYTES) {
+            if (block.size - BlockFrame.BODY_AT + part.size >= BLOCK_BYTES) {
                 visitor.block(closeBlock(slot, number++));
             }
+            long sequence = history.sequence(place);
             if (part.size == 0) {
-                beginPart(item, visitor);
+                beginPart(history.subject(place), sequence, visitor);
             }
-            Span message = item.message();
-            if (item.sequence() != 0) {
-                visitor.entry(item.sequence(), addEntry(message));
+            if (sequence != 0) {
+                Span entry = history.message(place);
+                addEntry(entry.array(), entry.offset(), entry.offset() + entry.length());
+                visitor.entry(sequence, names);
             } else {
-                visitor.key(SettledKey.parser().parseFrom(message.array(), message.offset(), message.length()));
-                part.field(OwnerHistory.KEYS_FIELD_NUMBER, message);
+                Span key = history.message(place);
+                visitor.key(SettledKey.parser().parseFrom(key.array(), key.offset(), key.length()));
+                part.field(OwnerHistory.KEYS_FIELD_NUMBER, key.array(), key.offset(), key.length());
             }
         }
-        closePart();
-        if (block.size > 0) {
+        if (history.size() > 0) {
             visitor.block(closeBlock(slot, number));
         }
     }
 
-    private void beginPart(SlotHistory.Item first, BlockVisitor visitor) throws IOException {
-        int role = Parties.roleOf(first.subject());
-        Span id = Parties.idOf(first.subject(), role);
+    private void beginPart(Span subject, long firstSequence, BlockVisitor visitor) throws IOException {
+        int role = Parties.roleOf(subject);
+        Span id = Parties.idOf(subject, role);
+        part.makeRoom(id.length());
         part.head(
                 OwnerHistory.OWNER_FIELD_NUMBER,
-                WireFormat.WIRETYPE_LENGTH_DELIMITED,
+                WIRETYPE_LENGTH_DELIMITED,
                 Buffer.headBytes(id.length()) + id.length());
-        int partyAt = part.size;
-        part.field(role, id);
-        visitor.owner(first.subject(), new Span(part.bytes, partyAt, part.size - partyAt));
-        part.number(OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER, first.sequence());
+        part.head(role, WIRETYPE_LENGTH_DELIMITED, id.length());
+        part.copy(id.array(), id.offset(), id.offset() + id.length());
+        part.number(OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER, firstSequence);
+        visitor.owner(subject, role);
     }
 
     /** Its time is counted from the block's, and a serial that follows from its key is left out. */
-    private EntryNames addEntry(Span entry) throws IOException {
-        int end = entry.offset() + entry.length();
-        EntryNames names = EntryNames.read(new WireFields(entry.array(), entry.offset(), end), 0);
-        WireFields fields = new WireFields(entry.array(), entry.offset(), end);
-        int rest = entry.offset();
-        while (fields.next() && fields.number <= Entry.TIME_MS_FIELD_NUMBER) {
-            rest = fields.until;
-        }
+    private void addEntry(byte[] bytes, int from, int end) throws IOException {
+        names.read(bytes, from, end, 0);
+        int rest = names.afterTime();
         int serialFrom = end;
         int serialUntil = end;
         Span serial = names.storedSerial();
@@ -86,35 +87,55 @@ public final class Sections {
         int kind = names.kind().getNumber();
         long time = CodedOutputStream.encodeZigZag64(names.timeMs() - baseMs);
         int length = Buffer.numberBytes(kind) + Buffer.numberBytes(time) + (serialFrom - rest) + (end - serialUntil);
-        part.head(OwnerHistory.ENTRIES_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED, length);
+        part.makeRoom(length);
+        part.head(OwnerHistory.ENTRIES_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, length);
         part.number(Entry.KIND_FIELD_NUMBER, kind);
         part.number(Entry.TIME_MS_FIELD_NUMBER, time);
-        part.copy(entry.array(), rest, serialFrom);
-        part.copy(entry.array(), serialUntil, end);
-        return names;
+        part.copy(bytes, rest, serialFrom);
+        if (serialUntil < end) {
+            part.copy(bytes, serialUntil, end);
+        }
     }
 
     private void closePart() {
         if (part.size > 0) {
-            block.number(Block.BASE_MS_FIELD_NUMBER, block.size == 0 ? baseMs : 0);
-            block.field(Block.OWNERS_FIELD_NUMBER, part.drain());
+            if (block.size == BlockFrame.BODY_AT) {
+                block.number(Block.BASE_MS_FIELD_NUMBER, baseMs);
+            }
+            block.field(Block.OWNERS_FIELD_NUMBER, part.bytes, 0, part.size);
+            part.size = 0;
         }
     }
 
-    private BlockFrame closeBlock(int slot, int number) {
+    private Span closeBlock(int slot, int number) {
         closePart();
-        return BlockFrame.of(slot, number, block.drain());
+        Span frame = BlockFrame.around(block.bytes, block.size, slot, number);
+        block.size = BlockFrame.BODY_AT;
+        return frame;
     }
 
     /** A message that is being written. Its fields' numbers are below 16. */
     private static final class Buffer {
-        private static final int LONGEST_FIELD_HEAD = 11;
+        /** For the heads of three fields, or for one and a frame's checksum. */
+        private static final int SPARE_BYTES = 3 * 11;
 
         byte[] bytes = new byte[2 * BLOCK_BYTES];
         int size;
 
+        /** Only {@link #field} makes room itself. */
+        void makeRoom(int more) {
+            if (size + more + SPARE_BYTES > bytes.length) {
+                bytes = Arrays.copyOf(bytes, 2 * (size + more));
+            }
+        }
+
+        void field(int field, byte[] contents, int from, int length) {
+            makeRoom(length);
+            head(field, WIRETYPE_LENGTH_DELIMITED, length);
+            copy(contents, from, from + length);
+        }
+
         void copy(byte[] source, int from, int until) {
-            makeRoom(until - from);
             System.arraycopy(source, from, bytes, size, until - from);
             size += until - from;
         }
@@ -122,7 +143,7 @@ public final class Sections {
         /** Leaves out a zero. */
         void number(int field, long value) {
             if (value != 0) {
-                head(field, WireFormat.WIRETYPE_VARINT, value);
+                head(field, WIRETYPE_VARINT, value);
             }
         }
 
@@ -134,32 +155,16 @@ public final class Sections {
             return 1 + CodedOutputStream.computeUInt64SizeNoTag(varint);
         }
 
-        void field(int field, Span contents) {
-            head(field, WireFormat.WIRETYPE_LENGTH_DELIMITED, contents.length());
-            copy(contents.array(), contents.offset(), contents.offset() + contents.length());
-        }
-
-        /** Empties it. The result is good until the next write. */
-        Span drain() {
-            Span contents = new Span(bytes, 0, size);
-            size = 0;
-            return contents;
-        }
-
         void head(int field, int type, long varint) {
-            makeRoom(LONGEST_FIELD_HEAD);
-            bytes[size++] = (byte) ((field << 3) | type);
+            byte[] out = bytes;
+            int at = size;
+            out[at++] = (byte) ((field << 3) | type);
             long rest = varint;
             for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-                bytes[size++] = (byte) (rest | 0x80);
+                out[at++] = (byte) (rest | 0x80);
             }
-            bytes[size++] = (byte) rest;
-        }
-
-        private void makeRoom(int more) {
-            if (size + more > bytes.length) {
-                bytes = Arrays.copyOf(bytes, 2 * (size + more));
-            }
+            out[at] = (byte) rest;
+            size = at + 1;
         }
     }
 }

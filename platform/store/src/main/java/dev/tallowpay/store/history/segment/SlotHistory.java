@@ -3,6 +3,7 @@ package dev.tallowpay.store.history.segment;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.OwnerHistory;
+import dev.tallowpay.store.api.v4.SettledKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -10,101 +11,168 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** What a segment has of one slot: its owners' entries and settled keys, in the order in which they were made. */
+/**
+ * What a segment has of one slot: its owners' entries and settled keys, all in one array. They are added in the order in
+ * which they were made, and read by their places after {@link #sort}.
+ */
 public final class SlotHistory {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    /**
-     * An entry or a settled key.
-     *
-     * @param sequence 0 for a settled key
-     * @param first eight bytes of the subject, which with the next eight decide most comparisons
-     */
-    public record Item(Span subject, long sequence, Span message, long first, long second) {
-        int compareOwners(Item other) {
-            if (first != other.first || second != other.second) {
-                return first == other.first
-                        ? Long.compareUnsigned(second, other.second)
-                        : Long.compareUnsigned(first, other.first);
-            }
-            Span others = other.subject;
-            return Arrays.compareUnsigned(
-                    subject.array(),
-                    subject.offset(),
-                    subject.offset() + subject.length(),
-                    others.array(),
-                    others.offset(),
-                    others.offset() + others.length());
-        }
+    /** An item's subject and its message each have an offset and a length. */
+    private static final int WIDTH = 4;
 
-        private boolean isBefore(Item other) {
-            int order = compareOwners(other);
-            return order < 0 || (order == 0 && sequence != 0 && other.sequence == 0);
-        }
-    }
+    private byte[] bytes = {};
+    private int[] spans = {};
+    private long[] sequences = {};
 
-    private final List<Item> items;
+    /** The items' numbers, by place. */
+    private int[] order = {};
 
-    public SlotHistory(int expected) {
-        items = new ArrayList<>(expected);
-    }
+    /** By place, some bits of an item's subject and then its number. */
+    private long[] sorting = {};
+
+    private int size;
 
     /** The owners may come in any order, each once. */
     public static SlotHistory of(List<OwnerHistory> owners) {
-        SlotHistory slot = new SlotHistory(owners.size());
+        List<Span> parts = new ArrayList<>();
+        List<Long> sequences = new ArrayList<>();
         for (OwnerHistory owner : owners) {
             Span subject = Span.of(Names.subject(owner.getOwner()));
             for (int i = 0; i < owner.getEntriesCount(); i++) {
-                slot.add(
-                        subject,
-                        owner.getFirstSequence() + i,
-                        Span.of(owner.getEntries(i).toByteArray()));
+                parts.addAll(List.of(subject, Span.of(owner.getEntries(i).toByteArray())));
+                sequences.add(owner.getFirstSequence() + i);
             }
-            owner.getKeysList().forEach(key -> slot.add(subject, 0, Span.of(key.toByteArray())));
+            for (SettledKey key : owner.getKeysList()) {
+                parts.addAll(List.of(subject, Span.of(key.toByteArray())));
+                sequences.add(0L);
+            }
+        }
+        SlotHistory slot = new SlotHistory();
+        slot.reset(Span.join(parts.toArray(Span[]::new)).array(), sequences.size());
+        for (int i = 0, at = 0; i < sequences.size(); i++) {
+            int subjectBytes = parts.get(2 * i).length();
+            int messageBytes = parts.get(2 * i + 1).length();
+            slot.add(at, subjectBytes, sequences.get(i), at + subjectBytes, messageBytes);
+            at += subjectBytes + messageBytes;
         }
         return slot;
     }
 
-    public void add(Span subject, long sequence, Span message) {
-        items.add(new Item(subject, sequence, message, wordOf(subject, 0), wordOf(subject, Long.BYTES)));
+    /** Empties it, for at most so many items that lie in this array. */
+    public void reset(byte[] items, int most) {
+        bytes = items;
+        size = 0;
+        if (most > order.length) {
+            spans = new int[2 * most * WIDTH];
+            sequences = new long[2 * most];
+            order = new int[2 * most];
+            sorting = new long[2 * most];
+        }
     }
 
-    public boolean isEmpty() {
-        return items.isEmpty();
+    /** The sequence of a settled key is 0. */
+    public void add(int subjectAt, int subjectBytes, long sequence, int messageAt, int messageBytes) {
+        int item = size++;
+        int[] own = spans;
+        own[item * WIDTH] = subjectAt;
+        own[item * WIDTH + 1] = subjectBytes;
+        own[item * WIDTH + 2] = messageAt;
+        own[item * WIDTH + 3] = messageBytes;
+        sequences[item] = sequence;
+        order[item] = item;
+    }
+
+    public int size() {
+        return size;
     }
 
     /** By subject. Each owner's entries come before its keys, and both keep their order. */
-    public Item[] sorted() {
-        Item[] sorted = items.toArray(new Item[0]);
-        sort(sorted.clone(), sorted, 0, sorted.length);
-        return sorted;
-    }
-
-    /** A merge sort. The JDK's is compiled once for all comparators, and would make a virtual call for each comparison. */
-    private static void sort(Item[] spare, Item[] into, int from, int until) {
-        if (until - from < 2) {
-            return;
-        }
-        int middle = (from + until) >>> 1;
-        sort(/* spare= */ into, /* into= */ spare, from, middle);
-        sort(/* spare= */ into, /* into= */ spare, middle, until);
-        for (int at = from, left = from, right = middle; at < until; at++) {
-            into[at] = left == middle || (right < until && spare[right].isBefore(spare[left]))
-                    ? spare[right++]
-                    : spare[left++];
+    public void sort() {
+        if (size > 1) {
+            sort(0, size, 0);
         }
     }
 
-    /** Filled up with zeros. */
-    private static long wordOf(Span subject, int from) {
-        int end = Math.min(subject.length(), from + Long.BYTES);
-        if (end <= from) {
-            return 0;
+    public Span subject(int place) {
+        int at = order[place] * WIDTH;
+        return new Span(bytes, spans[at], spans[at + 1]);
+    }
+
+    public long sequence(int place) {
+        return sequences[order[place]];
+    }
+
+    public Span message(int place) {
+        int at = order[place] * WIDTH;
+        return new Span(bytes, spans[at + 2], spans[at + 3]);
+    }
+
+    boolean followsAnotherOwner(int place) {
+        int own = order[place] * WIDTH;
+        int other = order[Math.max(0, place - 1)] * WIDTH;
+        return !Arrays.equals(
+                bytes, spans[own], spans[own] + spans[own + 1], bytes, spans[other], spans[other] + spans[other + 1]);
+    }
+
+    /**
+     * A radix sort of places whose subjects agree in so many bytes. A digit is as many of the next word's bits that
+     * differ as fit beside an item's number. Past the subjects' ends comes a word with the length and the kind of item.
+     */
+    private void sort(int from, int until, int depth) {
+        boolean isLast = !readWords(from, until, depth);
+        long differing = 0;
+        for (int place = from; place < until; place++) {
+            if (isLast) {
+                sorting[place] = 2L * spans[order[place] * WIDTH + 1] + (sequence(place) == 0 ? 1 : 0);
+            }
+            differing |= sorting[place] ^ sorting[from];
         }
-        if (end < Long.BYTES) {
-            return (long) WORD.get(Arrays.copyOf(subject.toByteArray(), Long.BYTES), 0);
+        int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(size);
+        int bitsLeft = Math.max(0, Long.bitCount(differing) + numberBits + 1 - Long.SIZE);
+        if (differing != 0) {
+            for (int place = from; place < until; place++) {
+                sorting[place] = ((Long.compress(sorting[place], differing) >>> bitsLeft) << numberBits) | order[place];
+            }
+            Arrays.sort(sorting, from, until);
+            for (int place = from; place < until; place++) {
+                order[place] = (int) sorting[place] & ((1 << numberBits) - 1);
+            }
         }
-        return (long) WORD.get(subject.array(), subject.offset() + end - Long.BYTES)
-                << (Byte.SIZE * (from + Long.BYTES - end));
+        if (!isLast) {
+            sortTies(from, until, numberBits, bitsLeft > 0 ? depth : depth + Long.BYTES);
+        }
+    }
+
+    private void sortTies(int from, int until, int numberBits, int depth) {
+        for (int first = from, end; first < until; first = end) {
+            end = first + 1;
+            while (end < until && (sorting[end] ^ sorting[first]) >>> numberBits == 0) {
+                end++;
+            }
+            if (end - first > 1) {
+                sort(first, end, depth);
+            }
+        }
+    }
+
+    /** Each is filled up with zeros. False if no subject is that long. */
+    private boolean readWords(int from, int until, int depth) {
+        int any = 0;
+        for (int place = from; place < until; place++) {
+            int at = order[place] * WIDTH;
+            int count = Math.min(Long.BYTES, Math.max(0, spans[at + 1] - depth));
+            int offset = spans[at] + depth;
+            long word = offset <= bytes.length - Long.BYTES ? (long) WORD.get(bytes, offset) : wordNearTheEnd(offset);
+            // In two steps, since a shift by 64 would be none.
+            sorting[place] = word & ~((-1L >>> (4 * count)) >>> (4 * count));
+            any |= count;
+        }
+        return any != 0;
+    }
+
+    private long wordNearTheEnd(int offset) {
+        int from = Math.min(offset, bytes.length);
+        return (long) WORD.get(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0);
     }
 }

@@ -3,20 +3,18 @@ package dev.tallowpay.store.history.segment;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
-import dev.tallowpay.rpc.wire.Span;
 
 /** Steps through the fields of a message that this store wrote, in place. They must all be varints or have a length. */
 final class WireFields {
-    final byte[] bytes;
-    private final int limit;
+    byte[] bytes;
+    private int limit;
 
     int number;
     long varint;
 
-    /** Where the field's tag is, where its contents begin, and where they end. */
-    int tagAt;
-
+    /** Where the field's contents begin, and where they end. */
     int from;
+
     int until;
 
     WireFields(byte[] bytes, int from, int until) {
@@ -25,16 +23,25 @@ final class WireFields {
         limit = until;
     }
 
+    /** Begins again, with another message. */
+    void reset(byte[] array, int first, int end) {
+        bytes = array;
+        until = first;
+        limit = end;
+    }
+
+    /** Fields' numbers are below 16, so a tag is one byte. */
     boolean next() {
-        if (until == limit) {
+        int at = until;
+        if (at == limit) {
             return false;
         }
-        tagAt = until;
-        int tag = (int) readVarint();
-        number = WireFormat.getTagFieldNumber(tag);
-        varint = readVarint();
-        from = until;
-        until += WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED ? (int) varint : 0;
+        int tag = bytes[at];
+        long value = bytes[at + 1];
+        number = tag >> 3;
+        from = at + 2;
+        varint = value < 0 ? readLongVarint(at + 1) : value;
+        until = from + ((tag & WireFormat.WIRETYPE_LENGTH_DELIMITED) >> 1) * (int) varint;
         return true;
     }
 
@@ -42,24 +49,17 @@ final class WireFields {
         return new WireFields(bytes, from, until);
     }
 
-    Span contents() {
-        return new Span(bytes, from, until - from);
-    }
-
     <T> T parse(Parser<T> parser) throws InvalidProtocolBufferException {
         return parser.parseFrom(bytes, from, until - from);
     }
 
-    private long readVarint() {
-        return bytes[until] >= 0 ? bytes[until++] : readLongVarint();
-    }
-
-    private long readLongVarint() {
+    private long readLongVarint(int first) {
         long value = 0;
-        for (int shift = 0; ; shift += 7) {
-            byte next = bytes[until++];
+        for (int at = first, shift = 0; ; shift += 7) {
+            byte next = bytes[at++];
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
+                from = at;
                 return value;
             }
         }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -39,7 +39,7 @@ class RunFileTest {
             }
         }
 
-        RunFile run = RunFile.open(folder.resolve(RunOutput.write(folder, cursorOf(stored.iterator()), 0, 0)));
+        RunFile run = RunFile.open(folder.resolve(write(stored, folder)));
         try {
             assertThat(itemsOf(run.range(0, 0, 0, Short.MAX_VALUE, -1, 3))).isEqualTo(List.copyOf(stored));
             for (Item first : sought) {
@@ -52,18 +52,13 @@ class RunFileTest {
         }
     }
 
-    private static ItemCursor cursorOf(Iterator<Item> items) {
-        return new ItemCursor() {
-            @Override
-            public boolean next() {
-                if (!items.hasNext()) {
-                    return false;
-                }
-                Item item = items.next();
-                standOn(item.partition, item.key, item.rank, item.value);
-                return true;
+    private static String write(Collection<Item> items, Path folder) throws IOException {
+        try (RunOutput out = new RunOutput(folder, 0)) {
+            for (Item item : items) {
+                out.add(item.partition, item.key, item.rank, item.value);
             }
-        };
+            return out.finish();
+        }
     }
 
     private static List<Item> itemsOf(ItemCursor cursor) throws IOException {

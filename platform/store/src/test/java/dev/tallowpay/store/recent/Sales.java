@@ -26,7 +26,10 @@ public final class Sales {
             .build();
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Segment[] segments = {new Segment(Arena.ofAuto()), new Segment(Arena.ofAuto())};
+    private final Segment[] segments = {
+        new Segment(Arena.ofAuto(), new Hasher(0x5DEECE66D1234567L)),
+        new Segment(Arena.ofAuto(), new Hasher(0x5DEECE66D1234567L))
+    };
     private final int[] sequences;
     private int filled;
 

@@ -64,10 +64,11 @@ public final class SlotHistory {
         bytes = items;
         size = 0;
         if (most > order.length) {
-            spans = new int[2 * most * WIDTH];
-            sequences = new long[2 * most];
-            order = new int[2 * most];
-            sorting = new long[2 * most];
+            int room = most + most / 4;
+            spans = new int[room * WIDTH];
+            sequences = new long[room];
+            order = new int[room];
+            sorting = new long[room];
         }
     }
 

@@ -70,7 +70,8 @@ class Fleet(Cluster):
             line: list[str | Path] = [name, "--dir", self.root / host]
             if name in ("start", "stop"):
                 own = [n.name for n in self.nodes if n.host == host and n.name in arguments]
-                lines += [[*line, *own]] * bool(own)
+                options = [word for word in arguments if str(word).startswith("--")]
+                lines += [[*line, *options, *own]] * bool(own)
             else:
                 lines.append([*line, *arguments, *(["--host", host] * (name in ("up", "apply")))])
         return Command(self.tree, lines)

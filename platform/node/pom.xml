@@ -10,6 +10,11 @@
   <artifactId>tallowpay-node</artifactId>
   <description>One process of a cluster: configuration, start-up and the admin port.</description>
 
+  <properties>
+    <!-- ./tallowpay sets it. -->
+    <build.id>unknown</build.id>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallowpay</groupId>
@@ -79,4 +84,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifestEntries>
+              <Implementation-Version>${project.version}+${build.id}</Implementation-Version>
+            </manifestEntries>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

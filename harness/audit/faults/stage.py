@@ -161,7 +161,7 @@ class Stage:
 
     def restart_gently(self, nodes: list[Node]) -> None:
         with self.fault("stop and start", nodes):
-            self.cluster.command("stop", *(node.name for node in nodes))
+            self.cluster.command("stop", "--force", *(node.name for node in nodes))
             self.cluster.start(nodes)
 
     def back_up(self, node: Node) -> Path:

@@ -67,7 +67,7 @@ def _damage(
     victims = victims or [stage.cluster.leader(group) for group in stage.some_groups()]
     with stage.fault(kind, victims):
         # A clean stop, so that the state is in its files.
-        stage.cluster.command("stop", *(node.name for node in victims))
+        stage.cluster.command("stop", "--force", *(node.name for node in victims))
         for node, harm in zip(victims, harms):
             harm(node)
             stage.sync(node)

@@ -1,7 +1,12 @@
 package dev.tallowpay.cli;
 
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.migrate.Migration;
 import dev.tallowpay.cluster.process.Processes;
+import dev.tallowpay.cluster.remote.Checkup;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -15,7 +20,21 @@ final class DownCommand implements Runnable {
         if (new Migration(dir.folder()).isDue()) {
             new Processes(dir.folder()).terminateAll();
         } else {
-            dir.open().down();
+            Cluster cluster = dir.open();
+            warn(cluster);
+            cluster.down();
+        }
+    }
+
+    private static void warn(Cluster cluster) {
+        try {
+            List<Integer> halted = Checkup.groupsHaltedBy(cluster, cluster.localSlots());
+            if (!halted.isEmpty()) {
+                System.err.println("This halts " + StopCommand.names(halted) + ", whose majority it takes.");
+            }
+        } catch (InputException | ClusterException unasked) {
+            // A folder whose secrets cannot be read must still be able to stop.
+            System.err.println("Cannot tell which shards this halts: " + unasked.getMessage());
         }
     }
 }

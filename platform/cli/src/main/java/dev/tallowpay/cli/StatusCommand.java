@@ -3,19 +3,22 @@ package dev.tallowpay.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Advice;
+import dev.tallowpay.cluster.remote.Checkup;
 import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.control.wire.Response;
+import dev.tallowpay.node.Build;
 import dev.tallowpay.node.FolderMark;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Lists the nodes of all hosts, with leaders, lag, and who is shedding why.")
 final class StatusCommand implements Runnable {
@@ -36,6 +40,11 @@ final class StatusCommand implements Runnable {
     @Mixin
     private ClusterDir dir = new ClusterDir();
 
+    @Option(
+            names = "--check",
+            description = "Exits with 1 unless every shard takes writes and every tier has a ready node.")
+    private boolean check;
+
     @Override
     public void run() {
         Cluster cluster = dir.open();
@@ -44,21 +53,29 @@ final class StatusCommand implements Runnable {
             cluster.localDaemons()
                     .forEach(daemon -> System.out.println(row(cluster, daemon, MissingNode.getInstance())));
             System.err.println("The nodes of another folder, such as a copy of this one, are running on its ports.");
+            require(List.of("None of this folder's nodes is running."));
             return;
         }
         Neighbours neighbours = new Neighbours(cluster);
         boolean running = neighbours.refresh();
-        Consoles consoles = new Consoles(cluster);
         Layout layout = cluster.layout();
         List<Daemon> all = Stream.of(layout.allSlots(), layout.members(), layout.agents())
                 .<Daemon>flatMap(List::stream)
                 .toList();
-        Consoles.each(all, daemon -> row(cluster, daemon, facts(consoles, daemon)))
-                .forEach(System.out::println);
+        Map<Daemon, JsonNode> answers = new Consoles(cluster).askAll(all, PATIENCE, "status");
+        all.forEach(daemon ->
+                System.out.println(row(cluster, daemon, answers.getOrDefault(daemon, MissingNode.getInstance()))));
         dir.noteEdits();
         neighbours.differences().forEach(difference -> System.err.println("Unlike this folder, " + difference));
         if (running) {
             advise(cluster);
+        }
+        require(new Checkup(layout.allSlots(), answers).faults(layout.groups()));
+    }
+
+    private void require(List<String> faults) {
+        if (check && !faults.isEmpty()) {
+            throw new ClusterException("the cluster does not serve every caller.\n" + String.join("\n", faults));
         }
     }
 
@@ -71,14 +88,6 @@ final class StatusCommand implements Runnable {
                 System.out.println("A change of shape is under way: " + String.join("; ", outstanding) + ".");
             }
             new Advice(cluster).lines(status).forEach(System.out::println);
-        }
-    }
-
-    private static JsonNode facts(Consoles consoles, Daemon daemon) {
-        try {
-            return consoles.ask(daemon, PATIENCE, "status");
-        } catch (IOException silent) {
-            return MissingNode.getInstance();
         }
     }
 
@@ -104,6 +113,8 @@ final class StatusCommand implements Runnable {
     private static String details(JsonNode facts) {
         String own = facts.propertyStream()
                 .filter(fact -> !fact.getValue().isObject() && !IN_COLUMNS.contains(fact.getKey()))
+                .filter(fact -> !(fact.getKey().equals("build")
+                        && fact.getValue().asText().equals(Build.VERSION)))
                 .map(fact -> fact.getKey() + "=" + text(fact.getValue()))
                 .collect(Collectors.joining(" "));
         String shedding = facts.path("shedding_per_s")

@@ -1,9 +1,14 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.layout.Daemon;
+import dev.tallowpay.cluster.remote.Checkup;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "stop", description = "Drains and stops the named nodes.")
@@ -14,9 +19,24 @@ final class StopCommand implements Runnable {
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "A name such as store-0.")
     private List<String> nodes = List.of();
 
+    @Option(names = "--force", description = "Stops them even if a shard that serves then halts.")
+    private boolean force;
+
     @Override
     public void run() {
         Cluster cluster = dir.open();
-        cluster.stop(nodes.stream().map(cluster::daemon).toList());
+        List<Daemon> daemons = nodes.stream().map(cluster::daemon).toList();
+        List<Integer> halted = force ? List.of() : Checkup.groupsHaltedBy(cluster, daemons);
+        if (!halted.isEmpty()) {
+            throw new ClusterException(
+                    "nothing was stopped, since %s would lose its majority. Wait until 'status' shows the other replicas ready, or add --force"
+                            .formatted(names(halted)));
+        }
+        cluster.stop(daemons);
+    }
+
+    static String names(List<Integer> groups) {
+        return (groups.size() == 1 ? "store group " : "each of store groups ")
+                + groups.stream().map(String::valueOf).collect(Collectors.joining(", "));
     }
 }

@@ -3,6 +3,7 @@ package dev.tallowpay.cli;
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.control.admin.NoAnswerException;
+import dev.tallowpay.node.Build;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine;
@@ -85,7 +86,7 @@ public final class Tallowpay {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"tallowpay " + Tallowpay.class.getPackage().getImplementationVersion()};
+            return new String[] {"tallowpay " + Build.VERSION};
         }
     }
 }

@@ -105,6 +105,7 @@ public final class Health {
         facts.put(FolderMark.FACT, folder);
         facts.put("address", address);
         facts.put("state", state());
+        facts.put("build", Build.VERSION);
         facts.putAll(certificates.facts());
         more.get().forEach(facts::putIfAbsent);
         return facts;

@@ -2,6 +2,7 @@ package dev.tallowpay.node;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.DoubleSupplier;
 
-/** The process's CPU and memory under their usual names, without the start-up time and memory that JMX costs. */
+/** The process's build, and its CPU and memory under their usual names, without the start-up time and memory that JMX costs. */
 final class ProcessMetrics {
     private static volatile Duration cpuOfRehearsal = Duration.ZERO;
 
@@ -22,6 +23,12 @@ final class ProcessMetrics {
 
     static void register(PrometheusRegistry registry) {
         Runtime runtime = Runtime.getRuntime();
+        Info.builder()
+                .name("tallowpay_build_info")
+                .help("The release, and the commit or the sources that it was built from.")
+                .labelNames("version")
+                .register(registry)
+                .setLabelValues(Build.VERSION);
         CounterWithCallback.builder()
                 .name("process_cpu_seconds_total")
                 .help("User and system CPU time.")

@@ -64,9 +64,13 @@ class KubernetesTest {
             pods.publishNames();
             PODS.forEach(pod -> awaitOutput(pods, pod, "run 'init' on one host"));
             assertThat(PODS).allMatch(pods::isLive).noneMatch(pods::isReady);
+            assertThat(PODS)
+                    .as("an empty list would make Prometheus forget the cluster")
+                    .noneMatch(pods::listsTargets);
 
             pods.exec(0, "init", "--dir", "cluster", "--topology", Manifests.TOPOLOGY);
             PODS.forEach(pod -> awaitReady(pods, pod));
+            assertThat(PODS).allMatch(pods::listsTargets);
             String operator = pods.exec(1, "token", "--dir", "cluster", "operator:o");
             PODS.forEach(pod -> topUp(pods, pod, operator, "key-" + pod));
             awaitOutput(pods, 2, "\"node\":\"gateway-2\"");

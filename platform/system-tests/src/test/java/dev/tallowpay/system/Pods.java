@@ -124,13 +124,21 @@ final class Pods implements AutoCloseable {
         return passes(pod, container.getLivenessProbe());
     }
 
+    boolean listsTargets(int pod) {
+        return passes(pod, container.getLivenessProbe(), "/targets");
+    }
+
     private boolean passes(int pod, Probe probe) {
+        return passes(pod, probe, probe.getHttpGet().getPath());
+    }
+
+    private boolean passes(int pod, Probe probe, String path) {
         assertThat(running(pod).sandbox().isAlive()).as(() -> output(pod)).isTrue();
         String url = "http://%s:%s%s"
                 .formatted(
                         running(pod).address(),
                         port(probe.getHttpGet().getPort().getStrVal()),
-                        probe.getHttpGet().getPath());
+                        path);
         return onNetwork("curl", "-sf", "--noproxy", "*", url).exitCode() == 0;
     }
 

@@ -206,7 +206,8 @@ class RepairTest extends CommandTest {
             tallowpay("replace", "--dir", d, "store-1").ok();
             tallowpay("replace", "--dir", d, "store-2").ok();
 
-            tallowpay("stop", "--dir", d, "store-0", "store-1", "store-2").ok();
+            tallowpay("stop", "--dir", d, "--force", "store-0", "store-1", "store-2")
+                    .ok();
             for (Slot store : control.slots(Tier.STORE)) {
                 Folders.delete(control.dataDir(store));
             }

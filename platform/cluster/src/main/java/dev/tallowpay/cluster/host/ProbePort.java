@@ -8,6 +8,7 @@ import dev.tallowpay.cluster.folder.Folder;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
@@ -31,14 +32,19 @@ record ProbePort(Folder folder, BooleanSupplier ready) {
             switch (exchange.getRequestURI().getPath()) {
                 case "/livez" -> send(exchange, 200, TEXT, "alive");
                 case "/readyz" -> send(exchange, isReady ? 200 : 503, TEXT, isReady ? "ready" : "not ready");
-                case "/targets" ->
-                    send(
-                            exchange,
-                            200,
-                            "application/json",
-                            folder.text(folder.scrapeTargets()).orElse("[]"));
+                case "/targets" -> sendTargets(exchange);
                 default -> send(exchange, 404, TEXT, "try /livez, /readyz or /targets");
             }
+        }
+    }
+
+    /** Prometheus takes any list for the whole cluster, and keeps the last one only after an error. */
+    private void sendTargets(HttpExchange exchange) throws IOException {
+        Optional<String> targets = folder.text(folder.scrapeTargets());
+        if (targets.isPresent()) {
+            send(exchange, 200, "application/json", targets.get());
+        } else {
+            send(exchange, 503, TEXT, "this host knows no cluster yet");
         }
     }
 

@@ -4,12 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.layout.Slot;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,19 +16,11 @@ public final class Census {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final List<Slot> replicas;
-    private final Map<Slot, JsonNode> answers = new ConcurrentHashMap<>();
+    private final Map<Slot, JsonNode> answers;
 
     public Census(Cluster cluster) {
-        Consoles consoles = new Consoles(cluster);
         replicas = cluster.layout().allSlots().stream().filter(Slot::isReplica).toList();
-        Consoles.each(replicas, replica -> {
-            try {
-                answers.put(replica, consoles.ask(replica, PATIENCE, "status"));
-            } catch (IOException silent) {
-                // It has no entry.
-            }
-            return replica;
-        });
+        answers = new Consoles(cluster).askAll(replicas, PATIENCE, "status");
     }
 
     /** Of each group without a leader, the replicas that it waits for, if it could serve without them. */

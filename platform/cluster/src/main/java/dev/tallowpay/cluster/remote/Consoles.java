@@ -18,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
@@ -66,6 +68,20 @@ public final class Consoles {
         try (ConsoleClient console = connect(daemon, patience)) {
             return JSON.readTree(console.ask(words));
         }
+    }
+
+    /** The answers of those that gave one. */
+    public <T extends Daemon> Map<T, JsonNode> askAll(Collection<T> daemons, Duration patience, String... words) {
+        Map<T, JsonNode> answers = new ConcurrentHashMap<>();
+        each(daemons, daemon -> {
+            try {
+                answers.put(daemon, ask(daemon, patience, words));
+            } catch (IOException silent) {
+                // It has no entry.
+            }
+            return daemon;
+        });
+        return answers;
     }
 
     /** Maps many at once, in order. */

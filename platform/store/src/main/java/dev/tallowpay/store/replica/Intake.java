@@ -44,8 +44,6 @@ final class Intake {
     /** Set once this leader has applied all that earlier leaders wrote, and so knows the log's time. */
     private @Nullable LogClock clock;
 
-    private long gathered;
-    private long nextRoundAt;
     private boolean timerSet;
     private boolean closed;
 
@@ -65,10 +63,9 @@ final class Intake {
         this.reads = reads;
         this.cold = cold;
         this.backlog = backlog;
-        this.spacing = new RoundSpacing(node.roster(), node.self());
+        this.spacing = new RoundSpacing(node.roster(), node.self(), node.loop().nanos());
         this.loop = node.loop();
         this.wake = wake;
-        nextRoundAt = loop.nanos();
     }
 
     boolean open() {
@@ -97,7 +94,7 @@ final class Intake {
         } else if (!fits || !backlog.admit(request)) {
             request.done().accept(new Reply.Refused(Cause.OVERLOADED));
         } else {
-            gathered++;
+            spacing.countRequest();
             if (write) {
                 arrived.add(request);
                 if (arrived.size() == SEARCHED_TOGETHER) {
@@ -163,6 +160,10 @@ final class Intake {
     }
 
     void startRound() {
+        startRound(false);
+    }
+
+    private void startRound(boolean atOnce) {
         searchArrived();
         writes.refuseExpired(loop.nanos());
         Applier.Progress progress = applier.progress();
@@ -176,14 +177,14 @@ final class Intake {
             reads.refuseWaiting();
         } else if (writes.canPropose() || reads.needRound()) {
             long now = loop.nanos();
-            if (now - nextRoundAt >= 0 || writes.fillEntry()) {
-                nextRoundAt = now + spacing.nanosAfter(gathered, loop.pressure());
-                gathered = 0;
+            long wait = atOnce || writes.fillEntry() ? 0 : spacing.nanosToWait(now);
+            if (wait == 0) {
+                spacing.beginRound(now, loop.pressure());
                 writes.propose(clock);
                 reads.beginRound();
             } else if (!timerSet) {
                 timerSet = true;
-                loop.after(Duration.ofNanos(nextRoundAt - now), () -> {
+                loop.after(Duration.ofNanos(wait), () -> {
                     timerSet = false;
                     wake.run();
                 });
@@ -193,8 +194,7 @@ final class Intake {
 
     /** Sends off what has gathered, and takes nothing more. */
     void close() {
-        nextRoundAt = loop.nanos();
-        startRound();
+        startRound(true);
         closed = true;
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced out when
  * CPU is short. Even then a lone caller hardly waits, and a crowd shares the cost. With CPU to spare, only
- * a crowd waits, and only briefly.
+ * a crowd waits, and only briefly. Use on the loop.
  */
 final class RoundSpacing {
     private static final long PER_REQUEST_NANOS = 1_000_000;
@@ -25,10 +25,25 @@ final class RoundSpacing {
 
     private static final int CROWD = 10;
 
+    /** A round waits for as long as each further millisecond brings so many. Callers who all wait already bring none. */
+    private static final int THRONG = 15;
+
+    /** See journal/store-loop.md. */
+    private static final long MAX_FOR_A_THRONG_NANOS = 4_000_000;
+
     private final long leastNanos;
     private final long maxForRequestsNanos;
 
-    RoundSpacing(Roster roster, Peer self) {
+    private long beganAt;
+    private long dueAt;
+    private long gathered;
+    private long lookedAt;
+    private long gatheredAtLook;
+
+    RoundSpacing(Roster roster, Peer self, long now) {
+        beganAt = now;
+        dueAt = now;
+        lookedAt = now;
         List<Peer> replicas = roster.tier(Tier.STORE);
         long replicasHere = replicas.stream()
                 .filter(replica -> replica.sharesMachineWith(self) || replica.isOnLoopback())
@@ -39,8 +54,32 @@ final class RoundSpacing {
         maxForRequestsNanos = crowded ? MAX_FOR_REQUESTS_NANOS : MAX_ACROSS_MACHINES_NANOS;
     }
 
+    void countRequest() {
+        gathered++;
+    }
+
+    /** 0 if a round may begin now. Otherwise ask again by then. */
+    long nanosToWait(long now) {
+        long left = beganAt + Math.min(MAX_FOR_A_THRONG_NANOS, maxForRequestsNanos) - now;
+        boolean thronged = (gathered - gatheredAtLook) * CROWD_NANOS >= THRONG * Math.max(CROWD_NANOS, now - lookedAt);
+        if (now - dueAt >= 0 && left > 0 && thronged) {
+            dueAt = now + Math.min(CROWD_NANOS, left);
+            lookedAt = now;
+            gatheredAtLook = gathered;
+        }
+        return Math.max(0, dueAt - now);
+    }
+
+    void beginRound(long now, double pressure) {
+        beganAt = now;
+        dueAt = now + nanosAfter(gathered, pressure);
+        lookedAt = now;
+        gathered = 0;
+        gatheredAtLook = 0;
+    }
+
     /**
-     * The time from a round with this many requests to the next. The first millisecond saves the most, so it grows with
+     * The least time from a round with this many requests to the next. The first millisecond saves the most, so it grows with
      * the square of the loop's pressure.
      */
     long nanosAfter(long requests, double pressure) {

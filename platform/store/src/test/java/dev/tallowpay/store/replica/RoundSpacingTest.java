@@ -1,5 +1,7 @@
 package dev.tallowpay.store.replica;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.rpc.Peer;
@@ -45,11 +47,27 @@ class RoundSpacingTest {
         assertThat(spacing.nanosAfter(1_000, 0.5)).isEqualTo(2 * MILLI);
     }
 
+    @ParameterizedTest(name = "{0} a millisecond, of {1} callers: {2} ms")
+    @CsvSource({"10, 1000, 1", "30, 1000, 4", "30, 30, 2", "30, 60, 3"})
+    void aRoundWaitsWhileCallersKeepComingInNumbers(int perMilli, int callers, int millis) {
+        RoundSpacing spacing = spacing(6, _ -> "127.0.0.1");
+        long now = 0;
+        int waiting = 0;
+        do {
+            for (int i = 0; i < perMilli && waiting < callers; i++, waiting++) {
+                spacing.countRequest();
+            }
+            now += MILLI;
+        } while (spacing.nanosToWait(now) > 0);
+
+        assertThat(now).isEqualTo(millis * MILLI);
+    }
+
     private static RoundSpacing spacing(int replicas, IntFunction<String> address) {
         List<Peer> peers = IntStream.range(0, replicas)
                 .mapToObj(index -> new Peer(
                         Tier.STORE, index, new InetSocketAddress(InetAddress.ofLiteral(address.apply(index)), 1)))
                 .toList();
-        return new RoundSpacing(new Roster(peers), peers.getFirst());
+        return new RoundSpacing(new Roster(peers), peers.getFirst(), 0);
     }
 }

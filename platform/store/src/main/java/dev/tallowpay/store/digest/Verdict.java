@@ -33,8 +33,13 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List
                 .toList();
         int majority = Math.max(2, voters.size() / 2 + 1);
         int ownVote = voters.contains(self) ? 1 : 0;
+        // Each report is compared with its own once: this runs on the loop, with dozens of digests.
+        List<StateReport> allies =
+                others.stream().filter(other -> !contradicts(own, other)).toList();
+        List<StateReport> opponents =
+                others.stream().filter(other -> !allies.contains(other)).toList();
         List<Digest> contradicted = own.getDigestsList().stream()
-                .filter(digest -> others.stream().anyMatch(other -> contradicts(other, digest)))
+                .filter(digest -> opponents.stream().anyMatch(other -> contradicts(other, digest)))
                 .toList();
         List<Digest> scanned = own.getDigestsList().stream()
                 .filter(digest -> digest.getPart() != Digest.Part.EFFECTS)
@@ -43,7 +48,7 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List
                 && others.size() + ownVote == voters.size()
                 && others.stream().allMatch(other -> other.getDigestsList().containsAll(scanned));
         List<Digest> upheld = own.getDigestsList().stream()
-                .filter(digest -> unitedWith(digest, own, others) + ownVote >= majority)
+                .filter(digest -> holders(digest, allies).size() + ownVote >= majority)
                 .toList();
         return new Verdict(
                 contradicted.stream()
@@ -73,12 +78,6 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List
                         .count())
                 .max()
                 .orElse(0);
-    }
-
-    private static long unitedWith(Digest digest, StateReport own, List<StateReport> others) {
-        return holders(digest, others).stream()
-                .filter(other -> !contradicts(own, other))
-                .count();
     }
 
     private static List<StateReport> holders(Digest digest, List<StateReport> reports) {

@@ -17,3 +17,9 @@ Refusing all these reads would have been simpler, but the manual promises them.
 **Tests:** `WatermarkTest.oldDataSaysThatItIsOldAndDeniesNoCredit`, and in `PaidAgainTest`, `oldDataDoesNotSayThatItsEventsAreComplete` and `anOrderThatOldDataLacksIsUnknownOnlyOnceTheLossIsAccepted`.
 
 **Cost:** One field in answers to queries, which is never stored. Older ledgers ignore it, so the fix holds once stores and ledgers are both upgraded.
+
+## Later: no old state at all
+
+An outside test got 404 `unknown_product` for a product that the old data lacked. The same data gave replaced prices, old balances and carts, lists that ended too soon, and refunded orders as paid, all with 200.
+Mending only the 404 would have left those, and a caller cannot tell them from true answers. So they are all 503 `history_lost` now, and the manual's promise of old reads is withdrawn.
+Old data still gives what no later write can change: settled keys, credits that have arrived, and events. `PaidAgainTest.oldDataStatesNothingThatALostWriteMayHaveChanged` failed before.

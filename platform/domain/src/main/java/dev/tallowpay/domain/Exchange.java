@@ -122,16 +122,29 @@ public record Exchange(
         ask(view.caller(), write.end().end().finish(), answered);
     }
 
-    /** Reads the caller's own data. Unless that is rejected, the consumer is given the {@link Findings}, and must answer. */
+    /** Reads the caller's own data. Unless that is rejected, or old, the consumer is given the {@link Findings}, and must answer. */
     public void read(Query.Builder query, Consumer<Span> found) {
         query(view.caller(), query, answer -> {
-            var findings = new FieldReader(answer);
-            if (findings.seek(Answer.FINDINGS_FIELD_NUMBER)) {
-                found.accept(findings.span());
+            if (FieldReader.integerOf(answer, Answer.FROM_OLD_DATA_FIELD_NUMBER) == 0) {
+                passOn(answer, found);
             } else {
-                passOnRejection(answer);
+                passOn(answer, _ -> answer(Rejection.Reason.HISTORY_LOST));
             }
         });
+    }
+
+    /** Like {@link #read}, for what no later write can change, so that old data may tell it too. */
+    public void readFinal(Query.Builder query, Consumer<Span> found) {
+        query(view.caller(), query, answer -> passOn(answer, found));
+    }
+
+    private void passOn(Span answer, Consumer<Span> found) {
+        var findings = new FieldReader(answer);
+        if (findings.seek(Answer.FINDINGS_FIELD_NUMBER)) {
+            found.accept(findings.span());
+        } else {
+            passOnRejection(answer);
+        }
     }
 
     /** Answers with what a read finds, as it is. */

@@ -56,7 +56,7 @@ final class CreditWatch {
         CreditQuery.Builder query = CreditQuery.newBuilder()
                 .setPayer(Names.operator(Party.OPERATOR.id(credit.getPayer())))
                 .setSerial(ByteString.fromHex(credit.getReference()));
-        exchange.read(Query.newBuilder().setFindCredit(query), findings -> {
+        exchange.readFinal(Query.newBuilder().setFindCredit(query), findings -> {
             if (Trusted.parse(Findings.parser(), findings).getCreditFound()) {
                 exchange.answer(Response.newBuilder().setCreditArrived(Nothing.getDefaultInstance()));
             } else if (settled) {

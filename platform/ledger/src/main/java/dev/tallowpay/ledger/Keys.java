@@ -19,7 +19,7 @@ final class Keys {
     private Keys() {}
 
     static void lookUp(Exchange exchange) {
-        exchange.read(
+        exchange.readFinal(
                 Query.newBuilder().setLookUpKey(Names.text(exchange.view().key().text())), findings -> {
                     KeyStatus key = Trusted.parse(Findings.parser(), findings).getKey();
                     KeyState state = switch (key.getState()) {

@@ -78,14 +78,14 @@ final class Orders {
         }
         exchange.query(caller, Query.newBuilder().setOrder(order), bytes -> {
             Answer answer = Trusted.parse(Answer.parser(), bytes);
-            if (answer.hasFindings()) {
+            if (sold && (isUnknown(answer) || answer.getFromOldData())) {
+                readShoppersCopy(exchange, order, answer.getFromOldData());
+            } else if (answer.hasFindings()) {
                 show(
                         exchange,
                         order,
                         answer,
                         sale -> OrderIds.of(caller.text(), sale).equals(id));
-            } else if (sold && isUnknown(answer)) {
-                readShoppersCopy(exchange, order, answer.getFromOldData());
             } else {
                 exchange.passOnRejection(bytes);
             }
@@ -121,7 +121,9 @@ final class Orders {
     private static void show(Exchange exchange, OrderId id, Answer answer, Predicate<Entry> wanted) {
         Order order = answer.getFindings().getOrder();
         Entry sale = order.getSale().getEntry();
-        if (wanted.test(sale)) {
+        if (answer.getFromOldData()) {
+            exchange.answer(Rejection.Reason.HISTORY_LOST);
+        } else if (wanted.test(sale)) {
             Entry.Builder shown = sale.toBuilder().setStatus(order.getStatus());
             if (Party.MERCHANT.isKindOf(exchange.view().caller())) {
                 // It may be the shopper's copy.

@@ -33,6 +33,8 @@ class RolledBackShardTest {
     @TempDir
     Path dir;
 
+    private int paid;
+
     @Test
     void groupsThatDisagreeSaySoAndTakeNoWriteThatCannotSettle() throws IOException {
         try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "small")) {
@@ -246,7 +248,7 @@ class RolledBackShardTest {
                 .orElseThrow();
     }
 
-    private static void assertFoundOut(TestCluster cluster, int group) {
+    private void assertFoundOut(TestCluster cluster, int group) {
         assertThatThrownBy(cluster.control()::up).hasMessageContaining("Store group " + group + " has lost history");
         assertThat(cluster.control()
                         .status(List.of(cluster.leader(group)))
@@ -256,6 +258,11 @@ class RolledBackShardTest {
                         .asText())
                 .contains("have heard of");
         awaitLossGauge(cluster, group, 1);
+        await(() -> {
+            Answer balance = cluster.attempt(
+                    cluster.gateway(0), group == PAYERS ? SHOPPER : MERCHANT, "GET /v1/account", "", "");
+            return balance.body().path("code").asText().equals("history_lost");
+        });
         await(() -> {
             Answer answer = tryToPay(cluster);
             assertThat(answer.outcome()).isNotEqualTo("applied");
@@ -270,9 +277,10 @@ class RolledBackShardTest {
                 .isPresent());
     }
 
-    private static Answer tryToPay(TestCluster cluster) {
-        return cluster.attempt(
-                cluster.gateway(0), SHOPPER, "POST /v1/checkouts", "k" + cluster.balance(SHOPPER), CHECKOUT);
+    private Answer tryToPay(TestCluster cluster) {
+        Answer answer = cluster.attempt(cluster.gateway(0), SHOPPER, "POST /v1/checkouts", "k" + paid, CHECKOUT);
+        paid += answer.status() == 201 ? 1 : 0;
+        return answer;
     }
 
     private void restore(Cluster control, int group, String copy) throws IOException {

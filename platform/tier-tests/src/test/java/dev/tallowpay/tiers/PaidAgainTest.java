@@ -142,6 +142,39 @@ class PaidAgainTest extends Shop {
     }
 
     @Test
+    void oldDataStatesNothingThatALostWriteMayHaveChanged() throws IOException {
+        Shard merchants = world.shards.getLast();
+        String neighbour = world.subjectOn(1, "shopper:n");
+        String refunded = place(Calls.checkout(neighbour, "kept", merchant, "tea", 1, 100));
+        Shard.Rollback rollback = merchants.copyTo(folder.resolve("copy"));
+        world.ask(Calls.setPrice(merchant, "new", "jam", 7));
+        world.ask(Calls.setPrice(merchant, "raised", "tea", 200));
+        world.ask(Calls.addToCart(neighbour, "line", merchant, "jam", 1));
+        world.ask(Calls.refund(merchant, "back", refunded, 100));
+        place(Calls.checkout(shopper, "witness", merchant, "jam", 1, 7));
+        settle();
+        rollback.run();
+        world.time.pass(Duration.ofSeconds(5));
+        var reads = List.of(
+                Calls.product(merchant, "jam"),
+                Calls.product(merchant, "tea"),
+                Calls.products(merchant, "", 10),
+                Calls.account(merchant),
+                Calls.cart(neighbour),
+                Calls.orders(merchant, 0, 10),
+                Calls.order(merchant, refunded),
+                Calls.order(neighbour, refunded));
+
+        assertThat(reads).extracting(this::rejection).containsOnly(Rejection.Reason.HISTORY_LOST);
+        assertThat(world.ask(Calls.lookUp(neighbour, "kept")).hasRejection()).isFalse();
+
+        lose(merchants, () -> {});
+
+        assertThat(rejection(reads.getFirst())).isEqualTo(Rejection.Reason.UNKNOWN_PRODUCT);
+        assertThat(reads.stream().skip(1)).noneMatch(read -> world.ask(read).hasRejection());
+    }
+
+    @Test
     void aCursorIsVoidIfItsEventWasLostThoughAnotherHasItsSequence() throws IOException {
         settle();
         Events kept = world.ask(Calls.events(merchant, 0, 10)).getEvents();

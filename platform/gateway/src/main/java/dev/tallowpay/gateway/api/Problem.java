@@ -42,7 +42,7 @@ enum Problem {
     STALLED(503, "A service that this request needs has stalled"),
     UNAVAILABLE(503, "A service that this request needs is unavailable"),
     ORDER_NOT_SETTLED(503, "The order has not reached the merchant's account"),
-    HISTORY_LOST(503, "A store group that this write needs has lost data"),
+    HISTORY_LOST(503, "A store group that this request needs has lost data"),
     UNREAD(503, "The request waited too long for the gateway"),
     EXPIRED(504, "The deadline passed");
 

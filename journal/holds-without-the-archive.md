@@ -35,3 +35,17 @@ These were weighed on paper.
 
 A leader that refuses a merchant for want of the archive logs a **reprieve**, at most once a second. That merchant's holds, as far as they had been sold by then, last five more minutes. A group that has waited for the archive at its start does so for all, before its first write.
 A merchant gains nothing by provoking this, since it could capture instead. One who stops asking for five minutes loses the reprieve: to keep it until the archive is back, a new leader would have to learn which reads had failed.
+
+## Only an outage counts
+
+At first any request counted that ended while it waited for the archive: after 300 or 800 ms, at its deadline, at an election, or when its leader woke from a pause. On starved cores a hold of 3 s so [lasted 391 s](outside-checks-0.5.1.md) with the archive up.
+But a read that has begun goes on, and the next attempt finds its block. So `ArchiveWaits` judges by what becomes of the read.
+
+| The read | The merchant |
+|---|---|
+| Fails, even after the refusal | Gets its reprieve at once |
+| Is answered within 2 s, counted in the replica's ticks | Gets none |
+| Is not, or never began while no other was answered promptly | Gets it after those 2 s. Others then get it at their refusal, until the archive answers. |
+
+A hold can so run out in the first 2 s in which an archive hangs, as it can during an election. To close that gap the leader would have to hold back expiry until it knows, which needs a new command.
+`ArchiveSilenceTest` has the four causes, and failed for each.

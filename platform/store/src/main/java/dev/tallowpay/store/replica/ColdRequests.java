@@ -50,7 +50,7 @@ final class ColdRequests {
     private final Counter counter;
     private final Map<Lane, Watched> lanes = new EnumMap<>(Lane.class);
     private final IdentityHashMap<Request, CompletableFuture<Fetchers.Outcome>> waiting = new IdentityHashMap<>();
-    private Consumer<byte[]> withoutArchive = _ -> {};
+    private final ArchiveWaits archiveWaits = new ArchiveWaits(ARCHIVE_WAIT_OF_A_READ);
     private boolean closed;
     private @Nullable Runnable onDrained;
 
@@ -72,9 +72,9 @@ final class ColdRequests {
         }
     }
 
-    /** The listener is given each request that the archive did not answer in time. */
+    /** The listener is given each request that an outage of the archive has kept out. */
     void onWithoutArchive(Consumer<byte[]> listener) {
-        withoutArchive = listener;
+        archiveWaits.onKeptOut(listener);
     }
 
     /** Gives the request, which the backlog has admitted, to {@code next} after the fetches; or else replies to it. */
@@ -88,7 +88,7 @@ final class ColdRequests {
         if (!fetchers.takesMore()) {
             counter.labelValues(lane.label(), "refused").inc();
             if (lane == Lane.ARCHIVE) {
-                withoutArchive.accept(request.body());
+                archiveWaits.begin(request.body()).inVain();
             }
             backlog.reply(
                     request,
@@ -100,17 +100,9 @@ final class ColdRequests {
             return;
         }
         counter.labelValues(lane.label(), "fetched").inc();
-        CompletableFuture<Fetchers.Outcome> fetching = fetchers.run(fetches);
+        CompletableFuture<Fetchers.Outcome> fetching =
+                lane == Lane.ARCHIVE ? download(request, write, fetchers, fetches) : fetchers.run(fetches);
         waiting.put(request, fetching);
-        if (lane == Lane.ARCHIVE) {
-            loop.after(write ? ARCHIVE_WAIT_OF_A_WRITE : ARCHIVE_WAIT_OF_A_READ, () -> giveUp(request, fetching));
-            // It is cancelled if the request ends first, for whatever reason.
-            var _ = fetching.whenComplete((outcome, cancelled) -> {
-                if (cancelled != null || outcome.failed()) {
-                    loop.execute(() -> withoutArchive.accept(request.body()));
-                }
-            });
-        }
         // Not thenAcceptAsync, which would keep a failure from the loop's own handler.
         fetching.thenAccept(outcome -> loop.execute(() -> {
             if (lane == Lane.ARCHIVE && outcome.failed()) {
@@ -127,6 +119,21 @@ final class ColdRequests {
         }));
     }
 
+    private CompletableFuture<Fetchers.Outcome> download(
+            Request request, boolean write, Fetchers fetchers, List<Fetch> fetches) {
+        ArchiveWaits.Wait wait = archiveWaits.begin(request.body());
+        CompletableFuture<Fetchers.Outcome> fetching =
+                fetchers.run(fetches.stream().map(wait::watching).toList());
+        loop.after(write ? ARCHIVE_WAIT_OF_A_WRITE : ARCHIVE_WAIT_OF_A_READ, () -> giveUp(request, fetching));
+        // It is cancelled if the request ends first, for whatever reason.
+        var _ = fetching.whenComplete((outcome, cancelled) -> {
+            if (cancelled != null || outcome.failed()) {
+                loop.execute(wait::inVain);
+            }
+        });
+        return fetching;
+    }
+
     /** A fetch that has begun goes on, so the next attempt may find its block. */
     private void giveUp(Request request, CompletableFuture<Fetchers.Outcome> fetching) {
         if (waiting.remove(request, fetching)) {
@@ -139,6 +146,7 @@ final class ColdRequests {
     void tick() {
         long now = loop.nanos();
         refuse(request -> request.expiredAt(now), Cause.EXPIRED);
+        archiveWaits.tick();
         lanes.values().forEach(lane -> lane.diskWait().tick(lane.fetchers().busyThread()));
     }
 

@@ -11,6 +11,8 @@
 **Rejected on paper.** Having `--give-up` raise the next number above the archive's. That needs a new request to the control group, and helps neither a cluster that has already given up, nor one whose archive was out of reach then.
 It must also wait for the last group's acceptance, or the next `accept-loss` would no longer see that the archive's state [does not fit](ops-rollback-across-growth.md).
 
-**Limit.** A new group waits only 3 s for the archive. If that is down during the second growth, the group gets its slots, and stops when it reads the old mark. `accept-loss --give-up` should then keep its writes, as for any second history. That was not tried.
+**With the archive down.** A new group waited only 3 s for the archive. It then got slots under the old number, and stopped when it read the old mark: on real processes, with 896 slots moved, and `apply` failed after three minutes.
+Now a group that has yet to begin waits for the archive if any group's mark is of a term that only an accepted loss reaches. Making every new group wait would stop a growth just when an outage of the archive fills the disks.
+The price is that a cluster which has ever accepted a loss cannot grow during such an outage.
 
-**Test.** `FolderGoneBackTest.aGrowthThatIsGivenUpHasItsWritesListedAndCanBeMadeAgain`.
+**Tests.** In `FolderGoneBackTest`, `aGrowthThatIsGivenUpHasItsWritesListedAndCanBeMadeAgain` and `aGrowthWhileTheArchiveIsDownDoesNotReuseTheNumberOfAGroupThatWasGivenUp`.

@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,41 @@ class FolderGoneBackTest extends CommandTest {
             assertThat(Cluster.open(folder).layout().groups()).containsExactly(0, 2);
             assertThat(SHOPPERS)
                     .allMatch(shopper -> buy(cluster, shopper, "first", 1).replayed());
+        }
+    }
+
+    @Test
+    void aGrowthWhileTheArchiveIsDownDoesNotReuseTheNumberOfAGroupThatWasGivenUp() throws Exception {
+        try (TestCluster cluster = upWithACopy()) {
+            tallowpay("apply", "--dir", folder, "--topology", topology(2)).ok();
+            SHOPPERS.forEach(shopper -> buy(cluster, shopper, "lost", 2));
+            goBack();
+            assertThat(tallowpay("up", "--dir", folder).err()).contains("Store group 0 has lost history");
+            tallowpay("accept-loss", "--dir", folder, 0, "--give-up").ok();
+
+            Path two = topology(2);
+            Path away = Files.move(archive, dir.resolve("away"));
+            var growth = CompletableFuture.supplyAsync(() -> tallowpay("apply", "--dir", folder, "--topology", two));
+            Eventually.until("the new group to get slots, or to keep missing the archive", () -> {
+                Cluster now = Cluster.open(folder);
+                return growth.isDone()
+                        || now.slots(Tier.STORE).stream()
+                                .anyMatch(store -> store.group() > 0 && missedMarks(now.logFile(store)) > 2);
+            });
+            Files.move(away, archive);
+
+            growth.get().ok();
+            assertThat(Cluster.open(folder).layout().groups()).containsExactly(0, 2);
+            assertThat(SHOPPERS)
+                    .allMatch(shopper -> buy(cluster, shopper, "first", 1).replayed());
+        }
+    }
+
+    private static long missedMarks(Path log) {
+        try (Stream<String> lines = Files.lines(log)) {
+            return lines.filter(line -> line.contains("mark from the archive")).count();
+        } catch (IOException notStartedYet) {
+            return 0;
         }
     }
 

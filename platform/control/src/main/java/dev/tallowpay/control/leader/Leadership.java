@@ -196,6 +196,12 @@ public final class Leadership {
                     .setDoubt(doubt.token())
                     .setMarkFromDisk(!witnessed().contains(own))
                     .setMark(StateMachine.markOf(cluster.state(), own));
+            if (cluster.group(own).filter(cluster::isUnused).isPresent()) {
+                confirmation.setLatestTerm(cluster.state().getMarksMap().values().stream()
+                        .mapToLong(LogPosition::getTerm)
+                        .max()
+                        .orElse(0));
+            }
             cluster.storeGroups(group ->
                             group.getId() != own && heard.leader(group.getId()).isPresent())
                     .forEach(group -> confirmation.addLiveGroups(group.getId()));

@@ -91,13 +91,19 @@ public final class MarkCheck {
         }
     }
 
-    /** Whether the archive alone could show a rollback, and has not been read. A group without a mark has yet to begin. */
+    /** Whether the archive alone could show a rollback, and has not been read. */
     boolean needsArchive() {
         return confirmation != null
                 && askedInTerm == raft.term()
-                && confirmation.getMarkFromDisk()
-                && confirmation.getMark().getIndex() > 0
+                && mayHaveGoneBack(confirmation)
                 && archive.isUnread(askedInTerm);
+    }
+
+    /** A group without a mark has yet to begin. But a history that was given up may have used its number. */
+    private static boolean mayHaveGoneBack(Confirmation word) {
+        return word.getMark().getIndex() > 0
+                ? word.getMarkFromDisk()
+                : ForgottenTerms.acceptedBetween(0, word.getLatestTerm());
     }
 
     boolean archiveIsOutOfReach() {

@@ -58,11 +58,7 @@ class RecoverySimulationTest {
                         "MarkCheck",
                         "watermark.hear(entry(mark.getLastWrite()));",
                         ""),
-                new Mutant(
-                        "a cold start does without the archive",
-                        "MarkCheck",
-                        "&& confirmation.getMarkFromDisk()",
-                        "&& false"),
+                new Mutant("a cold start does without the archive", "MarkCheck", "? word.getMarkFromDisk()", "? false"),
                 new Mutant(
                         "the control group vouches for a mark from its disk",
                         "../../../../../../../../control/src/main/java/dev/tallowpay/control/leader/Leadership",

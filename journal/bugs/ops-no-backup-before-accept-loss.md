@@ -11,6 +11,8 @@ Once retention can have deleted the group's first base, the origin no longer cou
 
 **Rejected on paper.** Letting the group ship a base while it has lost history. It cannot tick, so it would have a base and no log, and `accept-loss` would find its own state among the archived histories.
 
-**What remains.** The earlier cluster's objects must be in the same archive. A restore into a topology with another archive still has no cut before `accept-loss`.
+**Second fix.** That needed the earlier cluster's objects in the same archive. Now a group that has lost history and has no base there uploads a **stand-in**: a base in a folder of its own, which only `restore` reads, and only for times from its own on.
+That answers both objections above, since a group that stands still needs no log, and `accept-loss` does not look in that folder. The origin still goes first, because it knows of removed groups.
+We rejected having `restore` copy the group's objects to the new archive. The restoring host may not reach it, and that would not help a cluster that gets its first archive, or loses its objects, after the loss.
 
-**Test.** `CutChoiceTest.aGroupThatAwaitsItsAcceptLossComesFromTheClusterBefore`.
+**Tests.** `CutChoiceTest.aGroupThatAwaitsItsAcceptLossComesFromTheClusterBefore`, and `BackupBesideALossTest`, which waited in vain for a cut before the second fix.

@@ -36,7 +36,8 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private TestCluster(Cluster cluster) {
+    /** For one that the command has started. */
+    TestCluster(Cluster cluster) {
         this.cluster = cluster;
         this.api = new ApiClient(cluster);
         this.onInterrupt = new Thread(cluster::killAll);

@@ -45,8 +45,20 @@ public final class ArchivedCluster {
     /** A time that some groups have in common, the oldest of their views, and where the logs of the others end. */
     private record Meeting(long timeMs, ClusterState view, Map<Integer, Reach> reaches, Map<Integer, Last> behind) {}
 
-    /** Where the log of a group that is behind ends. It may be that of an earlier cluster. */
-    private record Last(ArchivedLog log, Reach reach) {}
+    /** Where the log of a group that is behind ends. It may be that of an earlier cluster. A stand-in has no log. */
+    private record Last(ArchivedLog log, BaseName base, Optional<Reach> reach) {
+        Last(ArchivedLog log, Reach reach) {
+            this(log, reach.base(), Optional.of(reach));
+        }
+
+        long timeMs() {
+            return reach.map(Reach::timeMs).orElse(base.timeMs());
+        }
+
+        List<ChunkName> chunks() throws IOException {
+            return reach.isEmpty() ? List.of() : log.chunksTo(reach.get());
+        }
+    }
 
     ArchivedCluster(ObjectStore store, long id) {
         this(store, id, OptionalLong.empty());
@@ -91,7 +103,8 @@ public final class ArchivedCluster {
     /** No cut is earlier. None if it has no cut for want of a base. */
     public Optional<Instant> start() throws IOException {
         List<BaseName> firsts = new ArrayList<>();
-        for (int group : inherited().containsKey(FIRST_GROUP) ? lastGroups() : Set.of(FIRST_GROUP)) {
+        for (int group :
+                awaitingAcceptance(FIRST_GROUP, Long.MAX_VALUE).isPresent() ? lastGroups() : Set.of(FIRST_GROUP)) {
             log(group).firstBase().ifPresent(firsts::add);
         }
         return firsts.stream().map(base -> Instant.ofEpochMilli(base.timeMs())).min(Comparator.naturalOrder());
@@ -211,18 +224,30 @@ public final class ArchivedCluster {
                 log.reach(timeMs).ifPresent(last -> behind.put(end.getKey(), new Last(log, last)));
             }
         }
-        for (Map.Entry<Integer, Last> group : inherited().entrySet()) {
-            if (log(group.getKey()).reach(timeMs).isEmpty()) {
-                behind.put(group.getKey(), group.getValue());
+        Set<Integer> groups = new TreeSet<>(ends.keySet());
+        groups.addAll(inherited().keySet());
+        for (int group : groups) {
+            Optional<Last> waiting = awaitingAcceptance(group, timeMs);
+            if (waiting.isPresent() && log(group).reach(timeMs).isEmpty()) {
+                behind.put(group, waiting.get());
             }
         }
         return behind;
     }
 
-    /**
-     * The groups that were behind in the cut from which this cluster was restored. Each takes no writes and ships nothing until its
-     * loss is accepted, so up to its first base it stands as it did in that cut.
-     */
+    /** A group that has lost history takes no writes and ships no log until that is accepted. So up to its first base it stands still. */
+    private Optional<Last> awaitingAcceptance(int group, long timeMs) throws IOException {
+        ArchivedLog log = log(group);
+        if (inherited().containsKey(group) || log.mayHaveBeenPruned()) {
+            return Optional.ofNullable(inherited().get(group));
+        }
+        return log.standIns().reversed().stream()
+                .filter(standIn -> standIn.timeMs() <= timeMs)
+                .findFirst()
+                .map(standIn -> new Last(log, standIn, Optional.empty()));
+    }
+
+    /** The groups that were behind in the cut from which this cluster was restored, as they stood there. */
     private Map<Integer, Last> inherited() throws IOException {
         if (inherited == null) {
             Map<Integer, Last> found = new TreeMap<>();
@@ -302,18 +327,19 @@ public final class ArchivedCluster {
         SortedMap<Integer, Instant> earlier = new TreeMap<>();
         for (int group : shapeOf(meeting.view()).keySet()) {
             Last last = meeting.behind().get(group);
-            ArchivedLog log = last == null ? log(group) : last.log();
-            Reach reach =
-                    last == null ? Objects.requireNonNull(meeting.reaches().get(group)) : last.reach();
             OptionalInt witness = OptionalInt.empty();
-            if (last != null) {
-                earlier.put(group, Instant.ofEpochMilli(reach.timeMs()));
-                needsRemoved |= removalBetween(log.viewOf(reach.chunk()), meeting.view());
+            if (last == null) {
+                last = new Last(
+                        log(group), Objects.requireNonNull(meeting.reaches().get(group)));
+            } else {
+                earlier.put(group, Instant.ofEpochMilli(last.timeMs()));
+                needsRemoved |= last.reach().isPresent()
+                        && removalBetween(last.log().viewOf(last.reach().get().chunk()), meeting.view());
                 witness = OptionalInt.of(Collections.min(meeting.reaches().keySet()));
             }
             groups.put(
                     group,
-                    new GroupRestore(log, reach.base(), log.chunksTo(reach), reach.timeMs(), meeting.view(), witness));
+                    new GroupRestore(last.log(), last.base(), last.chunks(), last.timeMs(), meeting.view(), witness));
         }
         return new ArchivedCut(Instant.ofEpochMilli(meeting.timeMs()), meeting.view(), groups, earlier, needsRemoved);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Which times one group can be restored to. It lists each folder once, so it does not follow a log that grows. */
 final class ArchivedLog {
@@ -25,6 +26,7 @@ final class ArchivedLog {
     private final Map<String, ClusterState> views = new HashMap<>();
     private final Map<Long, Long> recoveries;
     private final OptionalLong leftBehind;
+    private @Nullable List<BaseName> standIns;
 
     /** Without what the hosts that a recovery left behind have added since. */
     ArchivedLog(GroupObjects objects) throws IOException {
@@ -69,6 +71,14 @@ final class ArchivedLog {
     /** Oldest first. */
     List<BaseName> bases() {
         return bases;
+    }
+
+    /** Oldest first. */
+    List<BaseName> standIns() throws IOException {
+        if (standIns == null) {
+            standIns = objects.standIns();
+        }
+        return standIns;
     }
 
     Optional<BaseName> firstBase() {

@@ -17,6 +17,9 @@ public interface BackupSource {
     /** The term in which it leads with a history that is known to be whole; otherwise 0. */
     long leadingTerm();
 
+    /** Whether it leads, and knows that its group has lost history. */
+    boolean leadsAfterLoss();
+
     /** Reads the group's mark from the archive, and throws unless this replica leads with a history that has it. */
     void requireArchivedMark() throws IOException, InterruptedException;
 

@@ -5,6 +5,9 @@ import java.util.regex.Pattern;
 
 /** What the name of a base checkpoint says: the time and index of its last entry, and the timeline that goes on from it. */
 public record BaseName(long timeMs, long index, String timeline, String sha256) {
+    /** In place of a timeline, for a stand-in: the state of a group that has lost history. No log goes on from it. */
+    static final String STAND_IN = "0";
+
     private static final Pattern FORM = Pattern.compile("(\\d{1,18}-){2}\\p{XDigit}+-\\p{XDigit}{64}");
 
     /** None for what a person or a tool has left in the folder. */

@@ -69,7 +69,18 @@ final class BaseShipper {
 
     /** @param spoiled a base that does not count, since it or the log after it is damaged */
     Due shipIfDue(LogShipper.End log, Optional<BaseName> spoiled) throws IOException, InterruptedException {
-        List<BaseName> bases = objects.bases();
+        return shipIfDue(log, objects.bases(), spoiled);
+    }
+
+    /** For a group that has lost history. It ships no log, so without this or a base the others' logs would have no cut. */
+    void shipStandInIfDue() throws IOException, InterruptedException {
+        if (objects.bases().isEmpty()) {
+            shipIfDue(new LogShipper.End(BaseName.STAND_IN, 0, 0, "", 0), objects.standIns(), Optional.empty());
+        }
+    }
+
+    private Due shipIfDue(LogShipper.End log, List<BaseName> bases, Optional<BaseName> spoiled)
+            throws IOException, InterruptedException {
         BaseCheckpoint last = BaseCheckpoint.getDefaultInstance();
         Due due = Due.NOW;
         try {

@@ -25,6 +25,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private static final Duration LOG_EVERY = Duration.ofSeconds(2);
 
     private static final Duration LOOK_FOR_BASE_EVERY = Duration.ofMillis(500);
+    private static final int RESTS_AFTER_STAND_IN = 20;
     private static final Duration REST_AFTER_FAILED_BASE = Duration.ofSeconds(5);
     private static final Duration LEAST_REST_AFTER_SCRUB = Duration.ofSeconds(10);
     private static final long WARN_EVERY_NANOS = Duration.ofSeconds(30).toNanos();
@@ -125,11 +126,7 @@ public final class ContinuousBackup implements AutoCloseable {
         Shipping now = shipping;
         if (now == null || now.term() != term || !now.objects().equals(objects)) {
             shipping = null;
-            now = new Shipping(
-                    term,
-                    objects,
-                    new LogShipper(source, objects),
-                    new BaseShipper(source, objects, folder.snapshots().resolve("base")));
+            now = new Shipping(term, objects, new LogShipper(source, objects), basesTo(objects));
             shipping = now;
         }
         now.log().ship();
@@ -145,7 +142,18 @@ public final class ContinuousBackup implements AutoCloseable {
         }
     }
 
+    private BaseShipper basesTo(GroupObjects objects) {
+        return new BaseShipper(source, objects, folder.snapshots().resolve("base"));
+    }
+
     private void shipBase() throws IOException, InterruptedException {
+        if (source.leadsAfterLoss()) {
+            BackgroundThreads.confineCaller(Tier.STORE);
+            basesTo(objects()).shipStandInIfDue();
+            for (int rest = 0; rest < RESTS_AFTER_STAND_IN && source.leadsAfterLoss(); rest++) {
+                Thread.sleep(LOOK_FOR_BASE_EVERY);
+            }
+        }
         Shipping now = shipping;
         if (now != null
                 && isCurrent(now)
@@ -223,7 +231,9 @@ public final class ContinuousBackup implements AutoCloseable {
         } catch (CancellationException leadEnded) {
             return true;
         } catch (IOException | RuntimeException e) {
-            if (!closed && isWanted() && System.nanoTime() - warnedAt >= WARN_EVERY_NANOS) {
+            if (!closed
+                    && (isWanted() || source.leadsAfterLoss())
+                    && System.nanoTime() - warnedAt >= WARN_EVERY_NANOS) {
                 warnedAt = System.nanoTime();
                 LOG.log(Level.WARNING, "The continuous backup will be tried again: {0}", e.toString());
             }

@@ -33,6 +33,7 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     private static final String GROUPS = "groups";
     private static final String HOURS = "hours";
     private static final String BASES = "bases";
+    private static final String STAND_INS = "stand-ins";
     private static final String PIECES = "pieces";
     private static final String VIEWS = "views";
     private static final String RECOVERIES = "recoveries";
@@ -101,12 +102,25 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     }
 
     void add(BaseName name, byte[] base) throws IOException {
-        put(BASES, name.text(), base);
+        put(folderOf(name), name.text(), base);
     }
 
     /** Oldest first. */
     List<BaseName> bases() throws IOException {
-        return list(BASES)
+        return checkpointsIn(BASES);
+    }
+
+    /** Oldest first. They are kept apart from the bases, among which {@code accept-loss} looks for the lost history. */
+    List<BaseName> standIns() throws IOException {
+        return checkpointsIn(STAND_INS);
+    }
+
+    private static String folderOf(BaseName name) {
+        return name.timeline().equals(BaseName.STAND_IN) ? STAND_INS : BASES;
+    }
+
+    private List<BaseName> checkpointsIn(String folder) throws IOException {
+        return list(folder)
                 .map(BaseName::parse)
                 .flatMap(Optional::stream)
                 .sorted(Comparator.comparingLong(BaseName::timeMs).thenComparingLong(BaseName::index))
@@ -114,7 +128,7 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     }
 
     BaseCheckpoint read(BaseName name) throws IOException {
-        return BaseCheckpoint.parseFrom(get(BASES, name.text()));
+        return BaseCheckpoint.parseFrom(get(folderOf(name), name.text()));
     }
 
     void delete(BaseName name) throws IOException {
@@ -184,7 +198,7 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     }
 
     long verify(BaseName name) throws IOException {
-        return verify(BASES, name.text());
+        return verify(folderOf(name), name.text());
     }
 
     long verifyPiece(String name) throws IOException {

@@ -69,7 +69,8 @@ public final class GroupRestore {
         Path checkpoint = root.resolve("checkpoint");
         long index;
         try (LogReplay replay = new LogReplay(log, base, foundingGroups, root)) {
-            if (!replay.until(chunks, batch -> Entries.timeAfter(0, batch) > cutMs)) {
+            if (!base.timeline().equals(BaseName.STAND_IN)
+                    && !replay.until(chunks, batch -> Entries.timeAfter(0, batch) > cutMs)) {
                 throw new DamagedArchiveException("the log of store group " + objects.group() + " ends before the cut");
             }
             requireKnownHolders(replay.state().parts().holdings.placement());

@@ -198,6 +198,7 @@ final class ReplicaParts {
                 applier,
                 archiving,
                 () -> intake.open() && trust.isTrusted(),
+                () -> intake.open() && trust.lostHistory(),
                 markArchive,
                 watermark,
                 new ViewLog(group, raft, intake, gate),

@@ -31,6 +31,7 @@ final class ShippedReplica implements BackupSource {
     private final Applier applier;
     private final ArchivingGroup commands;
     private final BooleanSupplier trusted;
+    private final BooleanSupplier lost;
     private final MarkArchive marks;
     private final Watermark watermark;
     private final Executor loop;
@@ -39,8 +40,12 @@ final class ShippedReplica implements BackupSource {
 
     private volatile boolean leads;
     private volatile long leadingTerm;
+    private volatile boolean leadsAfterLoss;
 
-    /** @param trusted whether it leads, and its history is known to be whole */
+    /**
+     * @param trusted whether it leads, and its history is known to be whole
+     * @param lost whether it leads, and its history is known not to be
+     */
     ShippedReplica(
             GroupView group,
             Raft raft,
@@ -48,6 +53,7 @@ final class ShippedReplica implements BackupSource {
             Applier applier,
             ArchivingGroup commands,
             BooleanSupplier trusted,
+            BooleanSupplier lost,
             MarkArchive marks,
             Watermark watermark,
             ViewLog views,
@@ -63,6 +69,7 @@ final class ShippedReplica implements BackupSource {
         this.applier = applier;
         this.commands = commands;
         this.trusted = trusted;
+        this.lost = lost;
         this.loop = loop;
     }
 
@@ -70,6 +77,7 @@ final class ShippedReplica implements BackupSource {
     void checkLead() {
         leads = raft.state() == Raft.State.LEADER;
         leadingTerm = group.archive().isPresent() && trusted.getAsBoolean() ? raft.term() : 0;
+        leadsAfterLoss = leadingTerm == 0 && group.archive().isPresent() && lost.getAsBoolean();
         views.update(leadingTerm != 0);
     }
 
@@ -95,6 +103,11 @@ final class ShippedReplica implements BackupSource {
     @Override
     public long leadingTerm() {
         return leadingTerm;
+    }
+
+    @Override
+    public boolean leadsAfterLoss() {
+        return leadsAfterLoss;
     }
 
     @Override

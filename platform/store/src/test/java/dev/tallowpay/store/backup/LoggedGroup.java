@@ -170,6 +170,11 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     }
 
     @Override
+    public boolean leadsAfterLoss() {
+        return lacksMark;
+    }
+
+    @Override
     public void requireArchivedMark() throws IOException {
         if (lacksMark) {
             throw new IOException("lost history");

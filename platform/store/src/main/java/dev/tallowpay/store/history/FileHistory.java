@@ -112,6 +112,7 @@ public final class FileHistory implements History {
             Path folder, String name, long memoryBytes, SectionSource archive, LongSupplier seeds, Duration quiet)
             throws IOException {
         FileHistory history = new FileHistory(folder, name, memoryBytes, archive, seeds, quiet);
+        history.upkeep.load(history.published.contents().indexes());
         history.queue.start();
         return history;
     }
@@ -119,6 +120,11 @@ public final class FileHistory implements History {
     @Override
     public long searchableBefore() {
         return published.contents().sealedBefore();
+    }
+
+    @Override
+    public boolean isLoaded() {
+        return published.contents().indexes().isLoaded();
     }
 
     @Override

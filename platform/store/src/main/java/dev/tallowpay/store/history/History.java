@@ -51,6 +51,9 @@ public interface History extends AutoCloseable {
     /** The segments before this number are indexed. */
     long searchableBefore();
 
+    /** False after a start, until the large filters are in memory. Meanwhile every key needs a fetch, which waits for them. */
+    boolean isLoaded();
+
     /**
      * The places in the list of those that may be sealed: of hardly any new key, and of every sealed one. Their misses of
      * the processor's cache overlap, so ask for dozens at once.

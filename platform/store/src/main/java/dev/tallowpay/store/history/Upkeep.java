@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Merges runs, and frees the disk of slots that were dropped, on background threads. Use it on the changes' thread. */
+/** Loads filters, merges runs, and frees the disk of slots that were dropped, on background threads. Use it on the changes' thread. */
 final class Upkeep implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Upkeep.class.getName());
 
@@ -64,6 +64,20 @@ final class Upkeep implements AutoCloseable {
         quietNanos = quiet.toNanos();
     }
 
+    void load(Indexes indexes) {
+        if (!indexes.isLoaded() && indexes.hold()) {
+            threads.execute(() -> {
+                try {
+                    indexes.load(() -> closing);
+                } catch (IOException e) {
+                    failed.accept(e);
+                } finally {
+                    indexes.release();
+                }
+            });
+        }
+    }
+
     void slotsDropped() {
         droppedAt = System.nanoTime();
     }
@@ -99,9 +113,9 @@ final class Upkeep implements AutoCloseable {
 
     private void merge(RunMerge merge) {
         start(() -> writer.runs().abandon(merge), () -> {
-            String written = merge.write(() -> closing);
+            merge.write(() -> closing);
             return () -> {
-                Indexes replaced = writer.runs().finish(merge, written);
+                Indexes replaced = writer.runs().finish(merge);
                 publish.run();
                 replaced.release();
             };

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.trust.Trust;
 
 /** How much a replica would hold up its group as leader, by things other than its own work and its log's disk. */
@@ -30,6 +31,7 @@ record Fitness(
         }
         if (applier.damaged()
                 || !applier.progress().hasRoom()
+                || !applier.history().map(History::isLoaded).orElse(true)
                 || reachability.cutOffFromATier()
                 || trust.lacksArchive()) {
             return WITHOUT_ROOM_NANOS;

@@ -17,6 +17,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.history.files.BadFileException;
+import dev.tallowpay.store.recent.Sales;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -147,6 +148,31 @@ class FileHistoryTest {
         }
 
         assertThat(history.settle().indexes().toRecords()).hasSize(1 + 1);
+    }
+
+    @Test
+    void aLargeFilterIsLoadedAfterTheStartAndABadOneIsReported() throws IOException {
+        Path folder = Files.createDirectory(root.resolve("a"));
+        String name;
+        try (FileHistory history = FileHistory.open(folder, "", 256 << 20, archive)) {
+            Sales sales = new Sales(1_000);
+            for (int segment = 0; segment < 8; segment++) {
+                history.seal(segment, 0, sales.next(40_000));
+                history.settle();
+            }
+            name = save(history);
+            history.settle();
+        }
+        FileHistory sound = open("a", name);
+        Awaitility.await().until(sound::isLoaded);
+        assertThat(sound.takeDamage()).isEmpty();
+
+        Path run = filesIn("a", ".lookup").getFirst();
+        flip(run, (int) Files.size(run) - 100);
+        FileHistory bad = open("a", name);
+
+        Awaitility.await().until(() -> bad.takeDamage().isPresent());
+        assertThat(bad.isLoaded()).isFalse();
     }
 
     @Test

@@ -15,12 +15,14 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import org.awaitility.Awaitility;
 
 /**
  * Seals so many millions of checkouts for so many shoppers in a folder, and prints what that costs. Each segment counts as
@@ -67,6 +69,12 @@ final class HistoryBenchmark {
         long began = System.nanoTime();
         try (FileHistory history = FileHistory.open(folder, name, memoryBytes, SectionSource.NONE)) {
             print("ms to open", (System.nanoTime() - began) / 1e6);
+            Awaitility.await()
+                    .pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(1))
+                    .forever()
+                    .until(history::isLoaded);
+            print("ms until its filters are loaded", (System.nanoTime() - began) / 1e6);
             print("runs", history.files().size() - 1);
             print("MiB of filters", history.settle().indexes().filterBytes() / 1048576.0);
             for (int together : new int[] {64, 1, 64, 1}) {

@@ -41,6 +41,11 @@ public final class MemoryHistory implements History {
     }
 
     @Override
+    public boolean isLoaded() {
+        return true;
+    }
+
+    @Override
     public BitSet mayHaveKeys(List<SoughtKey> keys) {
         BitSet all = new BitSet();
         all.set(0, keys.size());

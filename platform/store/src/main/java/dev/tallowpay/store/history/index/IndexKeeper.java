@@ -3,6 +3,7 @@ package dev.tallowpay.store.history.index;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.history.records.RunRecord;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +22,9 @@ public final class IndexKeeper implements AutoCloseable {
     /** Merging a page takes as long as so many reads. */
     private static final int READS_PER_MERGED_PAGE = 8;
 
+    /** A start does not wait for a larger filter. */
+    private static final int AWAITED_FILTER_BYTES = 1 << 20;
+
     private final Path folder;
     private final long filterBytes;
     private final List<Indexes.Run> runs = new ArrayList<>();
@@ -36,8 +40,12 @@ public final class IndexKeeper implements AutoCloseable {
         return new Indexes(runs);
     }
 
+    /** A large filter is left to {@link Indexes#load}, or to the first search. */
     public void open(RunRecord stored) throws IOException {
-        open(stored.getName(), Slots.parse(stored.getDropped()), List.of());
+        insert(
+                RunFile.open(folder.resolve(stored.getName()), AWAITED_FILTER_BYTES),
+                Slots.parse(stored.getDropped()),
+                List.of());
     }
 
     public RunOutput beginRun() throws IOException {
@@ -46,7 +54,7 @@ public final class IndexKeeper implements AutoCloseable {
 
     /** Changes nothing if it fails. */
     public void add(RunOutput run) throws IOException {
-        open(run.finish(), Slots.NONE, List.of());
+        insert(RunFile.open(folder.resolve(run.finish())), Slots.NONE, List.of());
     }
 
     public void drop(Slots slots) {
@@ -83,7 +91,11 @@ public final class IndexKeeper implements AutoCloseable {
     }
 
     /** Returns the runs that the new one has replaced. Release them once readers are given the new set. */
-    public Indexes finish(RunMerge merge, String written) throws IOException {
+    public Indexes finish(RunMerge merge) throws IOException {
+        // An earlier run may have had the same bytes, and so the same name.
+        if (Files.notExists(folder.resolve(merge.written().name()))) {
+            throw new IOException("the new run was deleted with an old one");
+        }
         List<Indexes.Run> replaced =
                 runs.stream().filter(run -> merge.reads(run.file())).toList();
         Slots droppedMeanwhile = Slots.NONE;
@@ -94,18 +106,22 @@ public final class IndexKeeper implements AutoCloseable {
                 }
             }
         }
-        open(written, droppedMeanwhile, replaced);
+        insert(merge.written(), droppedMeanwhile, replaced);
         merges.remove(merge);
         return new Indexes(replaced);
     }
 
+    /** It does nothing to one that is finished. */
     public void abandon(RunMerge merge) {
-        merges.remove(merge);
+        if (merges.remove(merge)) {
+            merge.discard();
+        }
     }
 
     /** No merge may be writing. */
     @Override
     public void close() {
+        List.copyOf(merges).forEach(this::abandon);
         current().release();
         runs.clear();
     }
@@ -116,16 +132,17 @@ public final class IndexKeeper implements AutoCloseable {
     }
 
     /** The largest come first, since they are the likeliest to have a block's place. */
-    private void open(String name, Slots dropped, List<Indexes.Run> replaced) throws IOException {
-        RunFile file = RunFile.open(folder.resolve(name));
+    private void insert(RunFile file, Slots dropped, List<Indexes.Run> replaced) {
         runs.removeAll(replaced);
         runs.add(new Indexes.Run(file, dropped));
         runs.sort(Comparator.comparingLong(IndexKeeper::bytesOf).reversed());
         while (current().filterBytes() > filterBytes) {
             Optional<RunFile> largest = runs.stream()
                     .map(Indexes.Run::file)
-                    .filter(run -> run.filter().canBeHalved())
-                    .max(Comparator.comparingLong(run -> run.filter().memory().byteSize()));
+                    .filter(run -> RunFilter.isWhole(run.filterBytes() / 2))
+                    .max(Comparator.comparing((RunFile run) -> RunFilter.isAmple(
+                                    run.filterBytes(), run.footer().keys()))
+                            .thenComparingLong(RunFile::filterBytes));
             if (largest.isEmpty()) {
                 return;
             }

@@ -3,10 +3,11 @@ package dev.tallowpay.store.history.index;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.history.records.RunRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A set of runs, which never changes. No item replaces another, so the runs have no order. */
@@ -33,10 +34,18 @@ public final class Indexes {
         }
         try {
             for (Run run : runs) {
-                run.file().filter().touch(hashes, 0, hashes.length);
+                RunFilter filter = run.file().filter();
+                if (filter != null) {
+                    filter.touch(hashes, 0, hashes.length);
+                }
             }
             for (Run run : runs) {
-                run.file().filter().mark(hashes, passed);
+                RunFilter filter = run.file().filter();
+                if (filter == null) {
+                    passed.set(0, hashes.length);
+                } else {
+                    filter.mark(hashes, passed);
+                }
             }
         } finally {
             RunFilter.CLOSING.unlockRead(stamp);
@@ -47,6 +56,17 @@ public final class Indexes {
         BitSet passed = new BitSet();
         markPossibleKeys(new long[] {hash}, passed);
         return passed.get(0);
+    }
+
+    public boolean isLoaded() {
+        return Arrays.stream(runs).allMatch(run -> run.file().filter() != null);
+    }
+
+    /** Loads the filters that are not yet in memory. The caller holds the runs. */
+    public void load(BooleanSupplier abandoned) throws IOException {
+        for (Run run : runs) {
+            run.file().load(abandoned);
+        }
     }
 
     /** Keeps the runs open until {@link #release}. False if a later set has taken this one's place. */
@@ -67,18 +87,23 @@ public final class Indexes {
     /** The items with this key, from a rank on. */
     public ItemCursor find(IndexKind kind, int slot, long key, long firstRank) throws IOException {
         int partition = kind.partition(slot);
-        return new MergedCursor(runsOf(slot)
-                .filter(run -> kind != IndexKind.KEYS || new Indexes(List.of(run)).mayHaveKey(key))
-                .map(run -> run.file().range(partition, key, firstRank, partition, key, 1))
-                .toList());
+        List<ItemCursor> cursors = new ArrayList<>();
+        for (Run run : runsOf(slot)) {
+            if (kind != IndexKind.KEYS || new Indexes(List.of(run)).mayHaveKey(key)) {
+                cursors.add(run.file().range(partition, key, firstRank, partition, key, 1));
+            }
+        }
+        return new MergedCursor(cursors);
     }
 
     /** The items of a slot's index, from a key on. */
     public ItemCursor scan(IndexKind kind, int slot, long firstKey) throws IOException {
         int partition = kind.partition(slot);
-        return new MergedCursor(runsOf(slot)
-                .map(run -> run.file().range(partition, firstKey, 0, partition, -1, SCAN_PAGES))
-                .toList());
+        List<ItemCursor> cursors = new ArrayList<>();
+        for (Run run : runsOf(slot)) {
+            cursors.add(run.file().range(partition, firstKey, 0, partition, -1, SCAN_PAGES));
+        }
+        return new MergedCursor(cursors);
     }
 
     public BlockPlace place(int slot, Hit hit) throws IOException {
@@ -112,16 +137,14 @@ public final class Indexes {
     }
 
     public long filterBytes() {
-        return runs().stream()
-                .mapToLong(run -> run.file().filter().memory().byteSize())
-                .sum();
+        return runs().stream().mapToLong(run -> run.file().filterBytes()).sum();
     }
 
     List<Run> runs() {
         return List.of(runs);
     }
 
-    private Stream<Run> runsOf(int slot) {
-        return Arrays.stream(runs).filter(run -> !run.dropped().contains(slot));
+    private List<Run> runsOf(int slot) {
+        return Arrays.stream(runs).filter(run -> !run.dropped().contains(slot)).toList();
     }
 }

@@ -3,8 +3,10 @@ package dev.tallowpay.store.history.index;
 import dev.tallowpay.store.history.files.BadFileException;
 import dev.tallowpay.store.history.files.FinishedFile;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,9 +16,11 @@ import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A file of sorted items, with its filter and the first item of each page in memory. It is open while anybody holds it. */
+/**
+ * A file of sorted items, with its filter and the first item of each page in memory. It is open while anybody holds it.
+ * Those two may be loaded late. Until then every key passes, and a search loads them or waits for that. */
 final class RunFile {
-    private static final int STEP_BYTES = 1 << 20;
+    private static final int STEP_BYTES = 128 << 10;
 
     private final FinishedFile file;
     private final RunFooter footer;
@@ -24,7 +28,13 @@ final class RunFile {
     private final ByteBuffer fences;
     private final AtomicInteger holders = new AtomicInteger(1);
     private final LongAdder reads = new LongAdder();
-    private volatile RunFilter filter;
+    private volatile @Nullable RunFilter filter;
+
+    /** Of the filter, which is too large to be read again for each search. */
+    private @Nullable BadFileException damage;
+
+    /** What the filter takes, or will once it is loaded. */
+    private volatile long filterBytes;
 
     @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
     private RunFile(FinishedFile file, RunFooter footer) {
@@ -32,16 +42,23 @@ final class RunFile {
         this.footer = footer;
         arena = Arena.ofShared();
         fences = arena.allocate((long) footer.pages() * RunFooter.FENCE_BYTES).asByteBuffer();
-        filter = new RunFilter(footer.filterBytes());
+        filterBytes = footer.filterBytes();
     }
 
-    /** The caller holds it. */
+    /** The caller holds it, and it is loaded. */
     static RunFile open(Path path) throws IOException {
+        return open(path, Long.MAX_VALUE);
+    }
+
+    /** It is loaded only if its filter has at most so many bytes. */
+    static RunFile open(Path path, long mostLoadedBytes) throws IOException {
         FinishedFile file = FinishedFile.open(path);
         RunFile run = null;
         try {
             run = new RunFile(file, RunFooter.read(file));
-            run.load();
+            if (run.filterBytes <= mostLoadedBytes) {
+                run.load(() -> false);
+            }
             return run;
         } catch (IOException e) {
             file.close();
@@ -52,14 +69,42 @@ final class RunFile {
         }
     }
 
-    private void load() throws IOException {
+    /** For any thread that holds it. */
+    synchronized void load(BooleanSupplier abandoned) throws IOException {
+        if (filter != null) {
+            return;
+        }
+        if (damage != null) {
+            throw damage;
+        }
+        RunFilter loaded = new RunFilter(footer.filterBytes());
+        try {
+            read(List.of(MemorySegment.ofBuffer(fences), loaded.memory()), abandoned);
+        } catch (IOException e) {
+            loaded.free();
+            damage = e instanceof BadFileException bad ? bad : null;
+            throw e;
+        }
+        while (loaded.memory().byteSize() > filterBytes) {
+            RunFilter whole = loaded;
+            loaded = whole.halved();
+            whole.free();
+        }
+        filter = loaded;
+    }
+
+    private void read(List<MemorySegment> parts, BooleanSupplier abandoned) throws IOException {
         CRC32C checksum = new CRC32C();
+        byte[] step = new byte[STEP_BYTES];
         long offset = (long) footer.pages() * IndexPage.BYTES;
-        for (MemorySegment part : List.of(MemorySegment.ofBuffer(fences), filter.memory())) {
+        for (MemorySegment part : parts) {
             for (long at = 0; at < part.byteSize(); at += STEP_BYTES) {
-                byte[] step = file.read(offset + at, (int) Math.min(STEP_BYTES, part.byteSize() - at));
-                checksum.update(step);
-                part.asSlice(at).copyFrom(MemorySegment.ofArray(step));
+                if (abandoned.getAsBoolean()) {
+                    throw new InterruptedIOException("the history is closing");
+                }
+                int count = (int) Math.min(STEP_BYTES, part.byteSize() - at);
+                checksum.update(file.read(offset + at, step, count), 0, count);
+                MemorySegment.copy(step, 0, part, ValueLayout.JAVA_BYTE, at, count);
             }
             offset += part.byteSize();
         }
@@ -81,13 +126,22 @@ final class RunFile {
         return reads.sum();
     }
 
+    /** Null until it is loaded. */
+    @Nullable
     RunFilter filter() {
         return filter;
     }
 
-    void halveFilter() {
-        try (RunFilter whole = filter) {
+    long filterBytes() {
+        return filterBytes;
+    }
+
+    synchronized void halveFilter() {
+        filterBytes /= 2;
+        RunFilter whole = filter;
+        if (whole != null) {
             filter = whole.halved();
+            whole.close();
         }
     }
 
@@ -98,7 +152,10 @@ final class RunFile {
 
     void release() {
         if (holders.decrementAndGet() == 0) {
-            filter.close();
+            RunFilter loaded = filter;
+            if (loaded != null) {
+                loaded.close();
+            }
             arena.close();
             file.close();
         }
@@ -109,7 +166,11 @@ final class RunFile {
     }
 
     /** The items from one place on, as far as a key of a partition. It reads so many pages at a time. */
-    ItemCursor range(int firstPartition, long firstKey, long firstRank, int lastPartition, long lastKey, int step) {
+    ItemCursor range(int firstPartition, long firstKey, long firstRank, int lastPartition, long lastKey, int step)
+            throws IOException {
+        if (filter == null) {
+            load(() -> false);
+        }
         int firstPage = Math.max(0, pagesBefore(firstPartition, firstKey, firstRank) - 1);
         int endPage = pagesBefore(lastPartition, lastKey, Long.MAX_VALUE);
         return new ItemCursor() {

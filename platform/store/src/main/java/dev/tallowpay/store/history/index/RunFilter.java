@@ -18,12 +18,15 @@ final class RunFilter implements AutoCloseable {
     static final StampedLock CLOSING = new StampedLock();
 
     private static final ValueLayout.OfLong WORD = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
     /** Read through this, a word costs no check of its arena or bounds. Only {@link #bucketOf} makes addresses. */
     @SuppressWarnings("restricted")
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final int BUCKET_BYTES = 32;
     private static final int BYTES_PER_KEY = 2;
+
+    /** A filter is made larger than that only up to this part of the memory for all. */
     private static final int SMALL_SHARE = 32;
 
     /** So that it can be halved four times, to one bit for each key. */
@@ -34,7 +37,6 @@ final class RunFilter implements AutoCloseable {
 
     private final Arena arena;
     private final MemorySegment memory;
-
     private final long address;
     private final long buckets;
     private boolean closed;
@@ -104,8 +106,13 @@ final class RunFilter implements AutoCloseable {
                 == 0;
     }
 
-    boolean canBeHalved() {
-        return buckets % 2 == 0;
+    static boolean isWhole(long bytes) {
+        return bytes > 0 && bytes % BUCKET_BYTES == 0;
+    }
+
+    /** Whether half of it would still be the usual size. */
+    static boolean isAmple(long bytes, long keys) {
+        return bytes >= 2 * keys * BYTES_PER_KEY;
     }
 
     /** Joins each two buckets. It passes all that this one does, and more. */

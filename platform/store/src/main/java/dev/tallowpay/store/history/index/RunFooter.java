@@ -19,7 +19,7 @@ record RunFooter(int pages, long keys, long filterBytes, int checksum) {
         if (footer.pages < 0
                 || footer.keys < 0
                 || footer.keys > size
-                || footer.filterBytes <= 0
+                || !RunFilter.isWhole(footer.filterBytes)
                 || footer.fileBytes() != size) {
             throw new BadFileException(file.path(), "has a bad footer");
         }

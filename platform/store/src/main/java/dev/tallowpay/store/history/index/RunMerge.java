@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one run for several, without the slots that they have dropped. */
 public final class RunMerge {
     private final Path folder;
     private final List<Indexes.Run> inputs;
     private final long filterBytes;
+    private volatile @Nullable RunFile written;
 
     RunMerge(Path folder, List<Indexes.Run> inputs, long filterBytes) {
         this.folder = folder;
@@ -18,8 +21,8 @@ public final class RunMerge {
         this.filterBytes = filterBytes;
     }
 
-    /** For any thread. Returns the new run's name. */
-    public String write(BooleanSupplier abandoned) throws IOException {
+    /** For any thread. It also loads the new run, which would hold up the seals for as long as a start. */
+    public void write(BooleanSupplier abandoned) throws IOException {
         if (folder.toFile().getUsableSpace() < 2 * new Indexes(inputs).fileBytes()) {
             throw new IOException("a merge would take over half of the disk that is left");
         }
@@ -27,6 +30,7 @@ public final class RunMerge {
         for (Indexes.Run input : inputs) {
             scans.add(input.file().scan(abandoned));
         }
+        String name;
         try (RunOutput out = new RunOutput(folder, filterBytes)) {
             out.expectKeys(
                     inputs.stream().mapToLong(run -> run.file().footer().keys()).sum());
@@ -34,7 +38,20 @@ public final class RunMerge {
             while (enterNextPartition(scans)) {
                 copy(items, out);
             }
-            return out.finish();
+            name = out.finish();
+        }
+        written = RunFile.open(folder.resolve(name));
+    }
+
+    /** Whoever takes it holds it. */
+    RunFile written() {
+        return Objects.requireNonNull(written);
+    }
+
+    /** In place of taking what it may have written. */
+    void discard() {
+        if (written != null) {
+            written().release();
         }
     }
 

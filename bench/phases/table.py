@@ -9,12 +9,12 @@ from statistics import fmean
 from phases import kernel
 from phases.drill import GENERATOR, Step
 from phases.pauses import Pause
-from phases.threads import PERIOD_S, Sampler, Thread, Use
+from phases.threads import PERIOD_S, REQUEST_THREADS, Sampler, Thread, Use
 from phases.traces import TIERS, Trace
 
-REQUEST_THREADS = ("loop", "apply", "log")
 LEAST_CPU_US = 0.3
-LEAST_CORES = 0.03
+LEAST_BUSY = 0.005
+LEAST_CORES = 0.1
 
 
 @dataclass(frozen=True)
@@ -49,7 +49,7 @@ class Table:
         self.node_cores = record.sampler.cores[self.pids["store-0"]]
         self.pauses = [pause for pause in record.pauses if self.covers(pause.end)]
         self.traces = sorted(
-            (trace for trace in record.traces if self.covers(trace[0].start)),
+            (t for t in record.traces if self.covers(t[0].start) and min(own_ms(t)) >= 0),
             key=lambda trace: trace[0].ms,
         )
         self.slowest = self.traces[-1 - len(self.traces) // 100 :]
@@ -100,6 +100,13 @@ class Table:
         total = sum(us for tier in TIERS for us in costs[tier].values())
         yield f"CPU-us {total:.1f}: {', '.join(words)}"
 
+    def writes(self) -> Iterator[str]:
+        rates = Counter[str]()
+        for thread, rate in self.use.written_bytes_per_s.items():
+            rates[thread.kind] += round(rate / 1e6)
+        kinds = " ".join(f"{kind} {rate}" for kind, rate in (+rates).most_common())
+        yield f"MB/s written {rates.total()}: {kinds}"
+
     def threads(self) -> Iterator[str]:
         work: dict[int, Counter[str]] = defaultdict(Counter)
         for sample in self.record.profile.samples:
@@ -108,7 +115,7 @@ class Table:
         on_disk = Counter(thread for at, thread in self.record.sampler.on_disk if self.covers(at))
         groups: dict[str, list[Thread]] = defaultdict(list)
         for thread, cores in self.use.running.items():
-            if thread.kind in REQUEST_THREADS and cores > 0.002:
+            if thread.kind in REQUEST_THREADS and cores > LEAST_BUSY:
                 groups[f"{self.role(thread.pid)} {thread.kind}"].append(thread)
         yield "% computing/sockets/files/other kernel/disk/no core/asleep; running p50/p90/most:"
         for name, threads in sorted(groups.items()):
@@ -202,7 +209,14 @@ class Table:
 
 def describe(step: Step, record: Record) -> Iterator[str]:
     table = Table(step, record)
-    for part in (table.rates, table.strangers, table.cpu, table.threads, table.standstills):
+    for part in (
+        table.rates,
+        table.strangers,
+        table.cpu,
+        table.writes,
+        table.threads,
+        table.standstills,
+    ):
         yield from part()
     if table.traces:
         for part in (table.phases, table.syncs, table.tail):

@@ -15,8 +15,11 @@ from phases.drill import Process
 
 PERIOD_S = 0.1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+WRITE_BYTES = 11
+REQUEST_THREADS = ("loop", "io", "apply", "log")
 KINDS = {
     r"(gateway|pricing|ledger|store|load)-[-\d]+": "loop",
+    r"gateway-\d+-io.*": "io",
     r"C[12] Compiler.*": "compiler",
     r"VM Thread|GC Thread.*|G1 .*|Z[A-Z].*": "collector",
     r"rocksdb:.*": "rocksdb",
@@ -37,6 +40,7 @@ class Counts:
     at: float
     running: Counter[Thread]
     queued: Counter[Thread]
+    written_bytes: Counter[Thread]
     idle: Counter[int]
     stolen: Counter[int]
 
@@ -47,6 +51,7 @@ class Use:
 
     running: dict[Thread, float]
     queued: dict[Thread, float]
+    written_bytes_per_s: dict[Thread, float]
     idle: dict[int, float]
     stolen: dict[int, float]
 
@@ -75,11 +80,11 @@ class Sampler:
         self.worker.join()
 
     def run(self) -> None:
-        counts = Counts(0, Counter(), Counter(), Counter(), Counter())
+        counts = Counts(0, Counter(), Counter(), Counter(), Counter(), Counter())
         while not self.done.wait(PERIOD_S - time.time() % PERIOD_S):
             # A thread that has ended keeps its last counts.
-            running, queued = counts.running.copy(), counts.queued.copy()
-            counts = Counts(time.time(), running, queued, Counter(), Counter())
+            kept = counts.running.copy(), counts.queued.copy(), counts.written_bytes.copy()
+            counts = Counts(time.time(), *kept, Counter(), Counter())
             for pid in self.processes:
                 for tid in os.listdir(f"/proc/{pid}/task"):
                     with suppress(OSError):
@@ -97,9 +102,10 @@ class Sampler:
             self.threads[tid] = Thread(pid, int(tid), kind_of(read(task + "comm").strip()))
         thread = self.threads[tid]
         running, queued, _ = map(int, read(task + "schedstat").split())
-        moved = running != counts.running[thread]
+        if running != counts.running[thread]:
+            counts.written_bytes[thread] = int(read(task + "io").split()[WRITE_BYTES])
         counts.running[thread], counts.queued[thread] = running, queued
-        if moved and read(task + "stat").rpartition(") ")[2].startswith("D"):
+        if thread.kind in REQUEST_THREADS and read(task + "stat").rpartition(") ")[2][0] == "D":
             self.on_disk.append((counts.at, thread))
 
     def use(self, start: float, end: float) -> Use:
@@ -107,10 +113,12 @@ class Sampler:
         times = [sample.at for sample in self.samples]
         first = self.samples[max(0, min(len(times) - 2, bisect(times, start) - 1))]
         last = self.samples[max(1, min(len(times) - 1, bisect(times, end)))]
-        nanos, ticks = (last.at - first.at) * 1e9, (last.at - first.at) * TICKS_PER_S
+        seconds = last.at - first.at
+        nanos, ticks = seconds * 1e9, seconds * TICKS_PER_S
         return Use(
             {t: (n - first.running[t]) / nanos for t, n in last.running.items()},
             {t: (n - first.queued[t]) / nanos for t, n in last.queued.items()},
+            {t: (n - first.written_bytes[t]) / seconds for t, n in last.written_bytes.items()},
             {core: (n - first.idle[core]) / ticks for core, n in last.idle.items()},
             {core: (n - first.stolen[core]) / ticks for core, n in last.stolen.items()},
         )

@@ -105,7 +105,7 @@ class Table:
         for thread, rate in self.use.written_bytes_per_s.items():
             rates[thread.kind] += round(rate / 1e6)
         kinds = " ".join(f"{kind} {rate}" for kind, rate in (+rates).most_common())
-        yield f"MB/s written {rates.total()}: {kinds}"
+        yield f"MB/s to disk {self.use.device_bytes_per_s / 1e6:.0f}, dirtied: {kinds}"
 
     def threads(self) -> Iterator[str]:
         work: dict[int, Counter[str]] = defaultdict(Counter)

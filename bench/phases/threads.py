@@ -38,6 +38,7 @@ class Counts:
     """Nanoseconds of threads, and ticks of cores. A queued thread could run, but has no core."""
 
     at: float
+    device_bytes: int
     running: Counter[Thread]
     queued: Counter[Thread]
     written_bytes: Counter[Thread]
@@ -49,6 +50,7 @@ class Counts:
 class Use:
     """Shares of a span of time, by thread and by core."""
 
+    device_bytes_per_s: float
     running: dict[Thread, float]
     queued: dict[Thread, float]
     written_bytes_per_s: dict[Thread, float]
@@ -80,11 +82,11 @@ class Sampler:
         self.worker.join()
 
     def run(self) -> None:
-        counts = Counts(0, Counter(), Counter(), Counter(), Counter(), Counter())
+        counts = Counts(0, 0, Counter(), Counter(), Counter(), Counter(), Counter())
         while not self.done.wait(PERIOD_S - time.time() % PERIOD_S):
             # A thread that has ended keeps its last counts.
             kept = counts.running.copy(), counts.queued.copy(), counts.written_bytes.copy()
-            counts = Counts(time.time(), *kept, Counter(), Counter())
+            counts = Counts(time.time(), device_bytes(), *kept, Counter(), Counter())
             for pid in self.processes:
                 for tid in os.listdir(f"/proc/{pid}/task"):
                     with suppress(OSError):
@@ -116,12 +118,19 @@ class Sampler:
         seconds = last.at - first.at
         nanos, ticks = seconds * 1e9, seconds * TICKS_PER_S
         return Use(
+            (last.device_bytes - first.device_bytes) / seconds,
             {t: (n - first.running[t]) / nanos for t, n in last.running.items()},
             {t: (n - first.queued[t]) / nanos for t, n in last.queued.items()},
             {t: (n - first.written_bytes[t]) / seconds for t, n in last.written_bytes.items()},
             {core: (n - first.idle[core]) / ticks for core, n in last.idle.items()},
             {core: (n - first.stolen[core]) / ticks for core, n in last.stolen.items()},
         )
+
+
+def device_bytes() -> int:
+    """All that has been written to disks. A thread is charged more: each folio that it dirties."""
+    counters = dict(map(str.split, Path("/proc/vmstat").read_text().splitlines()))
+    return int(counters["pgpgout"]) * 1024
 
 
 def read(path: str) -> str:

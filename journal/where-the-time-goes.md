@@ -1,0 +1,83 @@
+# Where the time goes
+
+The main job at full size on one machine: checkouts on `compact` (6 gateways, 3 pricing nodes, 3 ledgers, 9 stores), 2 million shoppers, and 1 million products with a Zipf skew of 0.9.
+The machine is virtual, with 32 AMD EPYC cores. The nodes have 24 and the generator 8. The target is 600,000 a second at 30 CPU-µs.
+
+## Method
+
+`bench/phases/run 120000 160000 190000` warms a new cluster for 30 s, and holds each rate for 12 s. **Every column is one run, and no history was checked.**
+
+| Figure | Source |
+|---|---|
+| Rate and latency | The generator, for each 2 s |
+| Phases | The nodes' spans, of about 450 requests a second. A tier's time is its span less the next tier's, so it includes the hop. The store's includes its round, both syncs and applying, which no span divides. |
+| Running, and waiting for a core | `schedstat` of each thread, every 100 ms |
+| On disk | The share of those samples in state D |
+| Kernel work, and syncs | `perf`: stacks at 99 Hz, and each `fdatasync` |
+| Pauses | Each JVM's log of safepoints |
+
+The observer takes 0.3 of the generator's cores. With tracing on, every request passes a proxy in its gateway. Its frames are 2% of that tier's profile.
+
+**The limit.** A skeleton of three relays and three replicas took 12.7 CPU-µs a request, and a gateway's HTTP, JSON and token take 5.3 in `bench/gateway/run`. That makes an estimated floor of 18 µs, or 1.3 million a second on 24 cores.
+The disk writes 2.1 to 2.8 GB/s (`dd`, direct).
+
+## 0.5.1 (309f02a3)
+
+| Offered a second | 120,000 | 160,000 | 190,000 |
+|---|--:|--:|--:|
+| CPU-µs; times the floor | 136; 7.6 | 112; 6.2 | 101; 5.6 |
+| Gateway; pricing; ledger; store | 31; 12; 10; 83 | 25; 10; 8; 69 | 23; 8; 7; 64 |
+| Cores busy: nodes; generator; stolen by the host | 16.9; 2.9; 0.7 | 18.4; 3.1; 0.3 | 19.7; 3.1; 0.4 |
+| p50, ms | 11 | 21 | 46 |
+| p99 of the best and worst 2 s | 56 to 82 | 92 to 285 | 126 to 291 |
+| Typical request: gateway; pricing; ledger; store | 1.1; 1.1; 1.2; 6.0 | 1.9; 2.1; 2.3; 12 | 3.2; 3.9; 5.2; 25 |
+| Mean of the slowest 1%, likewise | 4; 7; 30; 37 | 16; 51; 37; 160 | 15; 33; 41; 163 |
+| Of that, with the group's leader paused | 25 | 61 | 49 |
+| Median and worst node's p99: gateway | 5, 6 | 27, 36 | 28, 29 |
+| Pricing | 6, 8 | 57, 64 | 48, 75 |
+| Ledger | 26, 31 | 45, 63 | 50, 52 |
+| Store | 34, 35 | 129, 171 | 119, 199 |
+| A leader's syncs a second; p50; p99 | 326; 0.6; 5.7 | 161; 0.7; 7.4 | 102; 1.0; 8.3 |
+| Stores' time in pauses; the longest, ms | 3%; 50 | 6%; 72 | 6%; 69 |
+
+With so few nodes, the 90th percentile is the worst. The capacity search finds 166,000 for this build, since it needs only one good spell of 10 s.
+
+Percent of each thread's time at 190,000:
+
+| Thread | Computing | Sockets | Other kernel | On disk | No core | Asleep |
+|---|--:|--:|--:|--:|--:|--:|
+| Generator | 25 | 4 | 2 | 0 | 7 | 62 |
+| Gateway | 58 | 8 | 2 | 0 | 5 | 27 |
+| Pricing | 37 | 8 | 2 | 0 | 12 | 41 |
+| Ledger | 33 | 5 | 2 | 0 | 10 | 51 |
+| Leader's loop | 56 | 3 | 2 | 0 | 10 | 29 |
+| Leader's log | 1 | 0 | 2 | 8 | 9 | 81 |
+| Leader's apply | 48 | 0 | 1 | 0 | 6 | 45 |
+| Follower's apply | 44 | 0 | 0 | 0 | 4 | 52 |
+
+**The machines are busy, and with our own code.** No thread is full, and no node stands out. Goodput stops growing at about 20 of 24 cores. Other processes, standbys included, took under 0.1.
+
+**The last requests were last because of the store's background work, and the collections that it causes.** During the slowest 1% at 120,000, their group spent 1.2 cores on sealing (usually 0.5), 0.6 on flushing (0.2) and 0.4 on merging indexes (0.05).
+At 160,000 it was 0.8 on merging (0.3). All three replicas do these at the same entry.
+
+**Past the limit, pauses feed on themselves.** A young collection copies the calls in flight, and a pause leaves more in flight. At 200,000, pricing nodes and ledgers stood still for 8 to 15% of the time, typically for 42 to 87 ms. Median latency then stays near 250 ms.
+
+### What was tried
+
+| Change | p99 by 2 s at 160,000 | At 190,000 |
+|---|--:|--:|
+| None | 92 to 285 | 126 to 291 |
+| Young generations of 768 MiB for 128, behind the gateways | 28 to 46 | 30 to 131 |
+| Data in memory | 29 to 45 | 54 to 146 |
+| Seals, flushes, merges and C2 only on idle cores (`chrt --idle`) | 36 to 98 | 118 to 207 |
+
+Only the first of these runs lost over 0.1 cores to the host, so the table flatters every change.
+
+| Gateways, pricing, ledgers, stores | Good at 200,000 | Cores stolen |
+|---|--:|--:|
+| 6, 3, 3, 9 | 88% | 1.6 |
+| The same, with `turn_pause: 1ms` | 74% | 0.5 |
+| 4, 2, 2, 9 | 75% | 4.3 |
+| 5, 2, 2, 12 | 96% | 0.2 |
+
+These do not rank the shapes. Besides the steal, the disk stalled at times, with syncs of 100 to 530 ms. We guessed at a cap on its bandwidth, and `dd` found none.

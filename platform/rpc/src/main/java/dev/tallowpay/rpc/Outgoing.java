@@ -99,6 +99,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
             nextExpiry = deadline;
         }
         int id = pending.add(new Pending(context, now, done));
+        loop.countCalls(1);
         context.feedback().sentOn();
         heartbeat.sent(now);
         send(new Frame.Request(
@@ -159,6 +160,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
             }
             return deadline.expiredAt(now);
         });
+        loop.countCalls(-expired.size());
         expired.forEach(call -> call.done.accept(new Reply.Unknown(Cause.EXPIRED)));
     }
 
@@ -233,6 +235,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
         if (call == null) {
             return; // It timed out.
         }
+        loop.countCalls(-1);
         long waited =
                 Objects.requireNonNull(peerClock).observe(call.sentAt, response.receivedAt(), response.sentAt(), now);
         Feedback feedback = call.context.feedback();
@@ -253,6 +256,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
         maps.closed(this);
         link.closed(this);
         List<Pending> lost = pending.removeIf(_ -> true);
+        loop.countCalls(-lost.size());
         lost.forEach(call -> call.done.accept(new Reply.Unknown(Cause.UNAVAILABLE)));
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * The {@link Loop} on Netty's epoll transport. A wake-up and a write cost far more than the calls
- * they carry, so a loop that is short of CPU lets input gather after a busy turn, instead of waking for each packet.
+ * they carry, so a loop may let input gather after a busy turn, instead of waking for each packet.
  */
 final class TurnLoop implements Loop {
     /** To Netty, this means until there is input or a timer is due. */
@@ -21,23 +21,23 @@ final class TurnLoop implements Loop {
     /** A shorter pause would cost more in wake-ups than it saves. */
     private static final long SHORTEST_PAUSE_NANOS = Duration.ofNanos(50_000).toNanos();
 
-    /** The pause under full pressure. */
-    private static final long BUSY_PAUSE_NANOS = Duration.ofNanos(500_000).toNanos();
-
     private final RoughClock roughClock = new RoughClock(this);
     private final SharedTimer sharedTimer = new SharedTimer(this);
     private final Thread thread;
     private final ManualIoEventLoop netty;
-    private final long leastPauseNanos;
+    private final Gathering gathering;
+    private final long longestPauseNanos;
     private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
     private long pollAgeLimitNanos;
     private long previousPoll = ElapsedClock.SHARED.nanos();
     private double pressure = 1;
+    private int callsInFlight;
     private final Suspensions suspensions = new Suspensions(this, InstantSource.system());
     private final Standstills standstills = new Standstills(this);
 
     TurnLoop(String name, Duration turnPause) {
-        leastPauseNanos = turnPause.toNanos();
+        gathering = new Gathering(turnPause);
+        longestPauseNanos = gathering.longestNanos();
         // Netty keeps its pools of buffers and other objects only for threads of this class.
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(false);
@@ -46,7 +46,12 @@ final class TurnLoop implements Loop {
 
     /** The part of a frame's wait that was spent behind other work. The pause between turns does not grow with overload. */
     long queuedPartOf(long waitedNanos) {
-        return Math.max(0, waitedNanos - Math.max(leastPauseNanos, BUSY_PAUSE_NANOS));
+        return Math.max(0, waitedNanos - longestPauseNanos);
+    }
+
+    /** So many more calls of this node await their replies, or fewer. */
+    void countCalls(int change) {
+        callsInFlight += change;
     }
 
     void start() {
@@ -62,8 +67,7 @@ final class TurnLoop implements Loop {
     }
 
     private void run() {
-        // A topology that asks for long pauses has many nodes to a core, and watching would only add to that.
-        Pressure gauge = leastPauseNanos < BUSY_PAUSE_NANOS ? new Pressure(CpuTimes::read, nanos()) : null;
+        Pressure gauge = gathering.isFixed() ? null : new Pressure(CpuTimes::read, nanos());
         while (!netty.isTerminated()) {
             long poll = nanos();
             roughClock.expire();
@@ -77,7 +81,7 @@ final class TurnLoop implements Loop {
                 gauge.sample(nanos());
                 pressure = gauge.level();
             }
-            long pause = poll + Math.max(leastPauseNanos, (long) (pressure * BUSY_PAUSE_NANOS)) - nanos();
+            long pause = poll + gathering.nanos(callsInFlight, pressure) - nanos();
             if (events > 0 && wrote && pause > SHORTEST_PAUSE_NANOS) {
                 LockSupport.parkNanos(pause);
             }

@@ -9,45 +9,86 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Key;
 
 /**
- * A {@link Request} where it lies. A tier reads of the operation only what it needs, and passes the rest on as it came.
- *
- * @param operation the message in the request's {@code operation}
+ * A {@link Request} where it lies. A tier reads of the operation only what it needs, and passes the rest on as it came. It
+ * is one object, since every collection copies the views of all calls in flight.
  */
-public record RequestView(
-        Span caller, Span key, Span requestId, OperationCase operationCase, Span operation, Span fingerprint) {
-    public static RequestView of(byte[] request) {
-        Span caller = Span.EMPTY;
-        Span key = Span.EMPTY;
-        Span requestId = Span.EMPTY;
-        Span operation = Span.EMPTY;
-        Span fingerprint = Span.EMPTY;
-        OperationCase operationCase = OperationCase.OPERATION_NOT_SET;
+public final class RequestView {
+    private final byte[] request;
+    private OperationCase operationCase = OperationCase.OPERATION_NOT_SET;
+
+    // Each is an offset and a length. See placeOf.
+    private long caller;
+    private long key;
+    private long requestId;
+    private long operation;
+    private long fingerprint;
+
+    private RequestView(byte[] request) {
+        this.request = request;
         for (var field = new FieldReader(Span.of(request)); field.next(); ) {
+            long place = placeOf(field.span());
             switch (field.number()) {
-                case Request.CALLER_FIELD_NUMBER -> caller = field.span();
-                case Request.KEY_FIELD_NUMBER -> key = field.span();
-                case Request.REQUEST_ID_FIELD_NUMBER -> requestId = field.span();
-                case Request.FINGERPRINT_FIELD_NUMBER -> fingerprint = field.span();
+                case Request.CALLER_FIELD_NUMBER -> caller = place;
+                case Request.KEY_FIELD_NUMBER -> key = place;
+                case Request.REQUEST_ID_FIELD_NUMBER -> requestId = place;
+                case Request.FINGERPRINT_FIELD_NUMBER -> fingerprint = place;
                 default -> {
                     operationCase = requireNonNull(OperationCase.forNumber(field.number()), "unknown operation");
-                    operation = field.span();
+                    operation = place;
                 }
             }
         }
-        return new RequestView(caller, key, requestId, operationCase, operation, fingerprint);
+    }
+
+    public static RequestView of(byte[] request) {
+        return new RequestView(request);
+    }
+
+    private static long placeOf(Span span) {
+        return (long) span.offset() << Integer.SIZE | span.length();
+    }
+
+    private Span at(long place) {
+        return new Span(request, (int) (place >>> Integer.SIZE), (int) place);
+    }
+
+    public Span caller() {
+        return at(caller);
+    }
+
+    public Span key() {
+        return at(key);
+    }
+
+    public Span requestId() {
+        return at(requestId);
+    }
+
+    public Span fingerprint() {
+        return at(fingerprint);
+    }
+
+    public OperationCase operationCase() {
+        return operationCase;
+    }
+
+    /** The message in the request's {@code operation}. */
+    public Span operation() {
+        return at(operation);
     }
 
     /** Writes all but the operation. */
     public FieldWriter writeEnvelope(FieldWriter request) {
-        return request.span(Request.CALLER_FIELD_NUMBER, caller)
-                .span(Request.KEY_FIELD_NUMBER, key)
-                .span(Request.REQUEST_ID_FIELD_NUMBER, requestId)
-                .span(Request.FINGERPRINT_FIELD_NUMBER, fingerprint);
+        return request.span(Request.CALLER_FIELD_NUMBER, caller())
+                .span(Request.KEY_FIELD_NUMBER, key())
+                .span(Request.REQUEST_ID_FIELD_NUMBER, requestId())
+                .span(Request.FINGERPRINT_FIELD_NUMBER, fingerprint());
     }
 
     /** Writes the store's {@link Key}. */
     public FieldWriter writeKey(FieldWriter out, int field) {
-        TextWriter.write(out.begin(field), Key.TEXT_FIELD_NUMBER, key).span(Key.FINGERPRINT_FIELD_NUMBER, fingerprint);
-        return TextWriter.write(out, Key.REQUEST_ID_FIELD_NUMBER, requestId).end();
+        TextWriter.write(out.begin(field), Key.TEXT_FIELD_NUMBER, key())
+                .span(Key.FINGERPRINT_FIELD_NUMBER, fingerprint());
+        return TextWriter.write(out, Key.REQUEST_ID_FIELD_NUMBER, requestId()).end();
     }
 }

@@ -45,10 +45,37 @@ final class Baskets {
     }
 
     void checkout(Exchange exchange) {
+        UnpricedCheckout checkout = unpriced(exchange);
+        catalog.lookUp(checkout.basket, checkout);
+    }
+
+    private UnpricedCheckout unpriced(Exchange exchange) {
         Span checkout = exchange.view().operation();
         BasketView basket = BasketView.of(FieldReader.spanOf(checkout, Checkout.BASKET_FIELD_NUMBER));
         long expectedTotal = FieldReader.integerOf(checkout, Checkout.EXPECTED_TOTAL_FIELD_NUMBER);
-        catalog.lookUp(basket, new UnpricedCheckout(this, exchange, basket, expectedTotal));
+        return new UnpricedCheckout(this, exchange, basket, expectedTotal);
+    }
+
+    /** Prices a checkout again if the store has barred those prices. It keeps no basket: collections copy all that waits. */
+    private record PricedFromCopy(Baskets baskets, Exchange exchange) implements Consumer<Reply> {
+        @Override
+        public void accept(Reply reply) {
+            if (reply instanceof Reply.Answer answer && isBarred(answer)) {
+                UnpricedCheckout checkout = baskets.unpriced(exchange);
+                baskets.catalog.catchUp(checkout.basket);
+                baskets.catalog.readAfresh(checkout.basket, checkout);
+            } else {
+                exchange.done().accept(reply);
+            }
+        }
+
+        private static boolean isBarred(Reply.Answer answer) {
+            var response = new FieldReader(Span.of(answer.body()));
+            return response.seek(Response.REJECTION_FIELD_NUMBER)
+                    && FieldReader.integerOf(response.span(), Rejection.REASON_FIELD_NUMBER)
+                            == Rejection.Reason.PRICES_UNAVAILABLE_VALUE
+                    && new FieldReader(response.span()).seek(Rejection.SUBJECT_FIELD_NUMBER);
+        }
     }
 
     /** Is answered when it is given its prices. */
@@ -124,23 +151,7 @@ final class Baskets {
             forward(
                     context.withDeadline(context.deadline().earlierOf(prices.useBy())),
                     priced,
-                    prices.afresh() ? exchange.done() : this::priceAgainIfBarred);
-        }
-
-        private void priceAgainIfBarred(Reply reply) {
-            if (reply instanceof Reply.Answer answer && isBarred(answer)) {
-                baskets.catalog.catchUp(basket);
-                baskets.catalog.readAfresh(basket, this);
-            } else {
-                exchange.done().accept(reply);
-            }
-        }
-
-        private static boolean isBarred(Reply.Answer answer) {
-            Span rejection = FieldReader.spanOf(Span.of(answer.body()), Response.REJECTION_FIELD_NUMBER);
-            return FieldReader.integerOf(rejection, Rejection.REASON_FIELD_NUMBER)
-                            == Rejection.Reason.PRICES_UNAVAILABLE_VALUE
-                    && new FieldReader(rejection).seek(Rejection.SUBJECT_FIELD_NUMBER);
+                    prices.afresh() ? exchange.done() : new PricedFromCopy(baskets, exchange));
         }
 
         /**

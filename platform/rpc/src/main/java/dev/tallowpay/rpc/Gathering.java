@@ -12,12 +12,12 @@ final class Gathering {
     private static final long SHORT_OF_CPU_NANOS = Duration.ofNanos(500_000).toNanos();
 
     /** With CPU to spare. Full pressure doubles it. */
-    private static final long CROWD_NANOS = Long.getLong("tp.crowd", 1000) * 1000;
+    private static final long CROWD_NANOS = Duration.ofMillis(1).toNanos();
 
     /** A crowd is known by the calls that await their replies. Each of a few callers would be slowed by all that it waits. */
-    private static final int FEW_CALLS = Integer.getInteger("tp.few", 8);
+    private static final int FEW_CALLS = 32;
 
-    private static final int CROWD_CALLS = Integer.getInteger("tp.many", 48);
+    private static final int CROWD_CALLS = 128;
 
     private final long leastNanos;
 

@@ -100,8 +100,7 @@ final class PendingQueue {
     }
 
     void onFirstAttempt(double retryShare) {
-        long now = loop.nanos();
-        firstAttempts.record(now);
+        firstAttempts.record(loop.roughClock().nanos());
         if (occupied()) {
             missing--;
             credit += retryShare * MARGIN;

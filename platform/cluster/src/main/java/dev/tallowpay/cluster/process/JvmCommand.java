@@ -72,6 +72,11 @@ public final class JvmCommand {
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
     private static final int ROOMY_HEAP_MIB = 512;
 
+    /** Such a heap is chosen for a node that is to fill its core. */
+    private static final int LARGE_HEAP_MIB = 1024;
+
+    private static final int AMPLE_YOUNG_MIB = 768;
+
     /** The format fixes the size of the segments that a replica holds, so they cannot follow a smaller heap. */
     private static final int LEAST_STORE_HEAP_MIB = 96;
 
@@ -146,8 +151,16 @@ public final class JvmCommand {
     private static List<String> collectorFlags(Tier tier, int heapMib) {
         return tier == Tier.GATEWAY && heapMib >= ROOMY_HEAP_MIB
                 ? shortPauses(Math.min(GATEWAY_YOUNG_MIB, heapMib / 8))
-                : Stream.concat(SERIAL.stream(), Stream.of("-Xms" + heapMib + "m", "-Xmn" + heapMib / 8 + "m"))
+                : Stream.concat(SERIAL.stream(), Stream.of("-Xms" + heapMib + "m", "-Xmn" + youngMib(heapMib) + "m"))
                         .toList();
+    }
+
+    /**
+     * A pause is as long as copying the calls in flight, whatever the generation's size. With few of them, they stay out
+     * of the slowest hundredth of the answers. See journal/tiers-cost.md.
+     */
+    private static int youngMib(int heapMib) {
+        return Math.max(heapMib / 8, heapMib < LARGE_HEAP_MIB ? 0 : Math.min(heapMib * 3 / 8, AMPLE_YOUNG_MIB));
     }
 
     /** Of these, a later flag does not replace an earlier. */

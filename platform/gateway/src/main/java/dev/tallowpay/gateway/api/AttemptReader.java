@@ -49,6 +49,13 @@ final class AttemptReader {
         }
     }
 
+    private record HolderOfSlot(Supplier<Placement> placement, int slot) implements IntSupplier {
+        @Override
+        public int getAsInt() {
+            return placement.get().shardOfSlot(slot);
+        }
+    }
+
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
     Opened open(Inbound inbound, Target target, Valid token, Deadline deadline, int number, long now)
             throws BadRequest {
@@ -63,7 +70,7 @@ final class AttemptReader {
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
         long caller = hashes.of(subject);
         int slot = Placement.slotOf(subject);
-        IntSupplier holder = () -> placement.get().shardOfSlot(slot);
+        IntSupplier holder = new HolderOfSlot(placement, slot);
         Head head = new Head(
                 route.flow,
                 holder.getAsInt(),

@@ -38,7 +38,7 @@ final class IoLoops {
     }
 
     /** Helpers work only when there is plenty, so they always let a batch gather. */
-    private static final Duration HELPER_TURN_PAUSE = Duration.ofNanos(500_000);
+    private static final Duration HELPER_TURN_PAUSE = Duration.ofMillis(1);
 
     /** Connections stay only for moments on the loop of handshakes, so it gets one part in so many of the limits. */
     private static final int HANDSHAKES_SHARE = 4;

@@ -26,7 +26,6 @@ final class Shoppers {
     static final int BATCH = 32;
     static final String REQUEST_ID = "0123456789abcdef01234567";
 
-    private static final int REQUESTS = 50_000;
     private static final int MERCHANTS = 50_000;
     private static final Duration BUDGET = Duration.ofSeconds(2);
 
@@ -39,11 +38,11 @@ final class Shoppers {
     private int unanswered;
 
     /** @param kind checkout, quote or cart */
-    Shoppers(Node gateway, String kind, int lines) {
+    Shoppers(Node gateway, String kind, int lines, int requests) {
         this.gateway = gateway;
         flow = Requests.flow(request(kind, lines).getOperationCase());
         bodies = Stream.generate(() -> request(kind, lines).toByteArray())
-                .limit(REQUESTS)
+                .limit(requests)
                 .toList();
     }
 
@@ -65,7 +64,7 @@ final class Shoppers {
         waiting = BATCH;
         Deadline deadline = Deadline.after(BUDGET, gateway.loop());
         for (int i = 0; i < BATCH; i++) {
-            var call = new Call(CallContext.of(flow, deadline, Trace.NONE), 0, bodies.get(sent++ % REQUESTS));
+            var call = new Call(CallContext.of(flow, deadline, Trace.NONE), 0, bodies.get(sent++ % bodies.size()));
             gateway.dependency(Tier.PRICING).call(call, reply -> {
                 unanswered += reply instanceof Reply.Answer ? 0 : 1;
                 if (--waiting == 0) {

@@ -39,6 +39,7 @@ public record Notices(
             return;
         }
         FlatEntry posted = step.format() >= KnownCommands.TRANSIT_FORMAT ? entry.postedAt(step.timeMs(), out) : entry;
+        postings.seek(notice.to());
         postings.post(notice.to(), posted, null);
         if (entry.kind() == Entry.Kind.ORDER_VALUE) {
             List<Units> sold = entry.reservation() == 0 ? List.of() : stock.sell(owner, entry);
@@ -64,6 +65,12 @@ public record Notices(
 
     /** Posts one side of a movement, and sends the other. */
     void transfer(Owner from, Movement movement) {
+        postings.seek(from);
+        transferFromCurrent(from, movement);
+    }
+
+    /** The same, just after {@link Postings#seek}. */
+    void transferFromCurrent(Owner from, Movement movement) {
         postings.post(from, movement.ownEntry(out, step.timeMs()), movement.keySerial());
         Owner to = movement.to();
         if (to != null) {

@@ -88,7 +88,7 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
 
     private Answer pay(Owner payer, Movement payment) {
         boolean issues = payer.role() == Party.OPERATOR_FIELD_NUMBER;
-        if (postings.amountOf(payer) < (issues ? OPERATOR_FLOOR : 0) - payment.change()) {
+        if (postings.seek(payer) < (issues ? OPERATOR_FLOOR : 0) - payment.change()) {
             return Answers.declined(issues ? Decline.Reason.ISSUE_LIMIT_REACHED : Decline.Reason.INSUFFICIENT_FUNDS);
         }
         Rejection.Reason obstacle =
@@ -96,7 +96,7 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
         if (obstacle != null) {
             return Answers.rejected(obstacle);
         }
-        notices.transfer(payer, payment);
+        notices.transferFromCurrent(payer, payment);
         return Answers.APPLIED;
     }
 }

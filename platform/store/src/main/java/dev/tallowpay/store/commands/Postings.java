@@ -11,14 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The only way in which money changes: an entry in an owner's history, and its account after that. */
 public record Postings(Accounts accounts, RecentHistory recent, Effects effects, Step step, SlotLoad load) {
-    long amountOf(Owner owner) {
+    /** Makes the owner's account the current one, and returns what it can spend. */
+    long seek(Owner owner) {
         accounts.seek(owner.key(), owner.hash(), step.openingCredit());
         return accounts.amount();
     }
 
-    /** @param keySerial if the entry has a key */
+    /**
+     * The owner's account must be the current one.
+     *
+     * @param keySerial if the entry has a key
+     */
     void post(Owner owner, FlatEntry entry, byte @Nullable [] keySerial) {
-        accounts.seek(owner.key(), owner.hash(), step.openingCredit());
         accounts.post(entry.change(), entry.heldChange());
         long sequence = accounts.sequence();
         effects.add(owner.shortHash(), accounts.amount() + 31 * accounts.held(), sequence);

@@ -12,16 +12,27 @@ record Hasher(long seed) {
 
     /** Goes on from the hash of what came before. */
     long of(long before, Span name) {
+        return of(before, name.array(), name.offset(), name.length());
+    }
+
+    long of(long before, byte[] name) {
+        return of(before, name, 0, name.length);
+    }
+
+    long of(long before, long number) {
+        return fold(fold(number ^ seed, before ^ (seed * ODD)), ODD);
+    }
+
+    private long of(long before, byte[] bytes, int offset, int length) {
         long other = seed * ODD;
-        long state = fold(seed + before, other + name.length());
-        byte[] bytes = name.array();
-        int at = name.offset();
-        int end = at + name.length();
+        long state = fold(seed + before, other + length);
+        int at = offset;
+        int end = at + length;
         for (; at + Long.BYTES < end; at += Long.BYTES) {
             state = fold((long) WORD.get(bytes, at) ^ seed, state ^ other);
         }
         long rest = 0;
-        if (name.length() >= Long.BYTES) {
+        if (length >= Long.BYTES) {
             rest = (long) WORD.get(bytes, end - Long.BYTES);
         } else {
             for (; at < end; at++) {

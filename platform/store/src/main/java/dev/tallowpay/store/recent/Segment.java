@@ -95,7 +95,7 @@ final class Segment {
 
     /** The same in all segments that have one hasher. */
     long hashOfKey(byte[] owner, byte[] serial) {
-        return hashOf(hashOf(owner), By.KEY, Span.of(serial));
+        return hashOfKey(hashOf(owner), serial);
     }
 
     void prefetchKeys(long[] hashes, int count) {
@@ -163,7 +163,7 @@ final class Segment {
         messageBytes += message.length();
         order.add(StorageKeys.slot(owner), address);
         if (!Arrays.equals(keySerial, Item.NO_KEY)) {
-            keys.add(hashOf(ofOwner, By.KEY, Span.of(keySerial)), address);
+            keys.add(hashOfKey(ofOwner, keySerial), address);
         }
         return address;
     }
@@ -188,11 +188,15 @@ final class Segment {
     }
 
     private long hashOf(byte[] owner) {
-        return hasher.of(0, Span.of(owner));
+        return hasher.of(0, owner);
     }
 
     private long hashOf(long ofOwner, long sequence) {
-        return hashOf(ofOwner + (sequence << 2), By.SEQUENCE, Span.EMPTY);
+        return hasher.of(ofOwner + By.SEQUENCE.ordinal(), sequence);
+    }
+
+    private long hashOfKey(long ofOwner, byte[] serial) {
+        return hasher.of(ofOwner + By.KEY.ordinal(), serial);
     }
 
     private long hashOf(long ofOwner, By by, Span name) {

@@ -89,9 +89,11 @@ public final class Fields {
         return new Span(bytes, at - length, length);
     }
 
-    void skip() {
+    /** Returns its length. */
+    int skip() {
         int length = length();
         at += length;
+        return length;
     }
 
     Span text() {
@@ -127,6 +129,10 @@ public final class Fields {
     /** What has not been read of the present message. */
     Span rest() {
         return new Span(bytes, at, end - at);
+    }
+
+    int restBytes() {
+        return end - at;
     }
 
     boolean isAtEnd() {

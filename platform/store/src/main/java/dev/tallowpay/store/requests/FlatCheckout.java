@@ -158,7 +158,7 @@ public final class FlatCheckout {
             return false;
         }
         int outer = in.enter();
-        if (in.rest().length() > StoreLimits.REQUEST_BYTES || !in.has(Command.WRITE_FIELD_NUMBER) || !readWrite(in)) {
+        if (in.restBytes() > StoreLimits.REQUEST_BYTES || !in.has(Command.WRITE_FIELD_NUMBER) || !readWrite(in)) {
             return false;
         }
         in.leave(outer);
@@ -206,7 +206,7 @@ public final class FlatCheckout {
         int outer = in.enter();
         Span text = in.rest();
         if (in.has(Text.UUID_FIELD_NUMBER)) {
-            Fields.check(in.bytes().length() == RequestChecks.UUID_BYTES);
+            Fields.check(in.skip() == RequestChecks.UUID_BYTES);
         } else if (in.has(Text.BASE64URL_FIELD_NUMBER)) {
             in.skip();
         } else {

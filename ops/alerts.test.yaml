@@ -7,8 +7,9 @@ tests:
     input_series:
       - {series: 'tallowpay_edge_attempts_total{flow="payment", kind="first"}', values: 0+1000x60}
       - {series: 'tallowpay_edge_unanswered_total{flow="payment"}', values: 0x12 1000+1000x4 5000x40}
+      - {series: 'tallowpay_http_responses_total{route="checkout", code="201"}', values: 0+1000x12 12000x4 13000+1000x42}
     promql_expr_test:
-      - expr: count_over_time(ALERTS{alertname="PaymentsFailing", alertstate="firing"}[5m])
+      - expr: count_over_time(ALERTS{alertstate="firing"}[5m])
         eval_time: 280s
         exp_samples: []
 
@@ -22,7 +23,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: 50% of payment attempts are refused or unknown.}
+            exp_annotations: {summary: 50% of payment attempts are refused or unknown. Look at the gateway tier first., runbook_url: "docs/operations.md#paymentsfailing"}
 
   - name: a group whose replicas are all dead reports no metric, and still pages
     interval: 5s
@@ -30,12 +31,14 @@ tests:
       - {series: 'up{job="tallowpay", tier="store", group="0"}', values: 1x20}
       - {series: 'tallowpay_store_leader{group="0"}', values: 1x20}
       - {series: 'up{job="tallowpay", tier="store", group="1"}', values: 0x20}
+      # A spare belongs to no group.
+      - {series: 'up{job="tallowpay", tier="store"}', values: 1x20}
     alert_rule_test:
       - alertname: ShardWithoutLeader
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
-            exp_annotations: {summary: Store group 1 has no leader.}
+            exp_annotations: {summary: Store group 1 has no leader., runbook_url: "docs/operations.md#shardwithoutleader"}
 
   - name: a leader that has lost history pages at once
     interval: 5s
@@ -47,7 +50,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
-            exp_annotations: {summary: Store group 1 lacks writes that it once had.}
+            exp_annotations: {summary: Store group 1 lacks writes that it once had., runbook_url: "docs/operations.md#historylost"}
 
   - name: a difference that a majority settles is a ticket, and one that lasts pages
     interval: 5s
@@ -60,12 +63,12 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: ticket, group: "0", instance: store-1}
-            exp_annotations: {summary: "store-1 had a state that differed from its group's, and keeps it in outvoted/."}
+            exp_annotations: {summary: "store-1 had a state that differed from its group's, and keeps it in outvoted/.", runbook_url: "docs/operations.md#replicaoutvoted"}
       - alertname: ReplicasDisagree
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
-            exp_annotations: {summary: "The replicas of store group 1 differ, and no majority says which is right."}
+            exp_annotations: {summary: "The replicas of store group 1 differ, and no majority says which is right.", runbook_url: "docs/operations.md#replicasdisagree"}
 
   - name: a certificate is reported 14 days before it expires
     interval: 1m
@@ -77,7 +80,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: ticket, certificate: gateway}
-            exp_annotations: {summary: "The gateway certificate expires within 14 days, or has expired."}
+            exp_annotations: {summary: "The gateway certificate expires within 14 days, or has expired.", runbook_url: "docs/operations.md#certificateexpiring"}
 
   - name: a dead archive is reported with the time that the disk lasts
     interval: 1m
@@ -91,19 +94,19 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: store-0}
-            exp_annotations: {summary: "History stays on store-0, whose log says why. Its disk lasts 2h 0m 0s."}
+            exp_annotations: {summary: "History stays on store-0, whose log says why. Its disk lasts 2h 0m 0s.", runbook_url: "docs/operations.md#archivebehind"}
 
-  - name: a backup that falls behind is reported
+  - name: a backup that falls behind pages
     interval: 1m
     input_series:
-      - {series: 'tallowpay_store_backup_lag_seconds{instance="store-0"}', values: 0+60x5}
-      - {series: 'tallowpay_store_backup_lag_seconds{instance="store-3"}', values: 2x5}
+      - {series: 'tallowpay_store_backup_lag_seconds{group="0", instance="store-0"}', values: 0+60x5}
+      - {series: 'tallowpay_store_backup_lag_seconds{group="1", instance="store-3"}', values: 2x5}
     alert_rule_test:
       - alertname: BackupBehind
         eval_time: 2m
         exp_alerts:
-          - exp_labels: {severity: ticket, instance: store-0}
-            exp_annotations: {summary: "The archive lacks the last 2m 0s of store-0's group; its log says why."}
+          - exp_labels: {severity: page, group: "0"}
+            exp_annotations: {summary: "The archive lacks the last 2m 0s of store group 0; its leader's log says why.", runbook_url: "docs/operations.md#backupbehind"}
 
   - name: damage in the continuous backup is reported for an hour
     interval: 1m
@@ -115,7 +118,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: store-0}
-            exp_annotations: {summary: "store-0 has found a wrong or missing object in the archive; its log names it."}
+            exp_annotations: {summary: "store-0 has found a wrong or missing object in the archive; its log names it.", runbook_url: "docs/operations.md#backupdamaged"}
       - alertname: BackupDamaged
         eval_time: 65m
 
@@ -128,7 +131,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "The control group has no leader, so nothing is repaired."}
+            exp_annotations: {summary: "The control group has no leader, so nothing is repaired.", runbook_url: "docs/operations.md#controlgroupwithoutleader"}
 
   - name: a group pages once it has no ready replica beyond a majority of its voters
     interval: 5s
@@ -162,9 +165,9 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
-            exp_annotations: {summary: Store group 1 stops if one more replica fails or restarts.}
+            exp_annotations: {summary: Store group 1 stops if one more replica fails or restarts., runbook_url: "docs/operations.md#shardonefailurefromstopping"}
           - exp_labels: {severity: page, group: "3"}
-            exp_annotations: {summary: Store group 3 stops if one more replica fails or restarts.}
+            exp_annotations: {summary: Store group 3 stops if one more replica fails or restarts., runbook_url: "docs/operations.md#shardonefailurefromstopping"}
 
   - name: so does a control group that has lost one member of three
     interval: 5s
@@ -181,7 +184,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: The control group has no ready member beyond a majority.}
+            exp_annotations: {summary: The control group has no ready member beyond a majority., runbook_url: "docs/operations.md#controlgrouponefailurefromstopping"}
 
   - name: but not one that was made with a single member
     interval: 5s
@@ -203,12 +206,12 @@ tests:
         eval_time: 80m
         exp_alerts:
           - exp_labels: {severity: page, instance: fast}
-            exp_annotations: {summary: The disk of fast will be full within 12 hours.}
+            exp_annotations: {summary: The disk of fast will be full within 12 hours., runbook_url: "docs/operations.md#storediskfillingup"}
       - alertname: StoreDiskNearlyFull
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page, instance: nearly}
-            exp_annotations: {summary: The disk of nearly has 476.8MiB left.}
+            exp_annotations: {summary: The disk of nearly has 476.8MiB left., runbook_url: "docs/operations.md#storedisknearlyfull"}
     promql_expr_test:
       - expr: count_over_time(ALERTS{instance=~"slow|rebuilt", alertstate="firing"}[90m])
         eval_time: 90m
@@ -224,7 +227,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: ticket, certificate: gateway, host: a}
-            exp_annotations: {summary: "Host a cannot use its new gateway certificate; 'tallowpay status' says why."}
+            exp_annotations: {summary: "Host a cannot use its new gateway certificate; 'tallowpay status' says why.", runbook_url: "docs/operations.md#certificaterefused"}
 
   - name: gateways that are all down count no failed payment, and still page
     interval: 5s
@@ -240,7 +243,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: No gateway is ready.}
+            exp_annotations: {summary: No gateway is ready., runbook_url: "docs/operations.md#nogateway"}
 
   - name: a lost vote is reported in a group of any size
     interval: 1m
@@ -262,6 +265,86 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: ticket, group: "1"}
-            exp_annotations: {summary: Store group 1 has only 2 voters.}
+            exp_annotations: {summary: Store group 1 has only 2 voters., runbook_url: "docs/operations.md#replicavotedout"}
           - exp_labels: {severity: ticket, group: "2"}
-            exp_annotations: {summary: Store group 2 has only 4 voters.}
+            exp_annotations: {summary: Store group 2 has only 4 voters., runbook_url: "docs/operations.md#replicavotedout"}
+
+  - name: 3% of payments failing pages within the hour
+    interval: 10s
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment"}', values: 0+1000x720}
+      - {series: 'tallowpay_http_responses_total{route="checkout", code="201"}', values: 0+1000x360 360970+970x359}
+      - {series: 'tallowpay_edge_unanswered_total{flow="payment"}', values: 0x360 30+30x359}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 105m
+        exp_samples: [{labels: '{alertname="ErrorBudgetBurningFast"}', value: 1}]
+
+  - name: a blip whose retries spend an hour's allowance does not
+    interval: 10s
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment"}', values: 0+1000x360 365000 370000+1000x180}
+      - {series: 'tallowpay_edge_unanswered_total{flow="payment"}', values: 0x360 5000 10000x180}
+    promql_expr_test:
+      - expr: group by (alertstate) (count_over_time(ALERTS{alertname="ErrorBudgetBurningFast"}[90m]))
+        eval_time: 90m
+        exp_samples: [{labels: '{alertstate="pending"}', value: 1}]
+
+  - name: 0.3% failing for hours is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment"}', values: 0+1000x130}
+      - {series: 'tallowpay_edge_unanswered_total{flow="payment"}', values: 0+3x130}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 130m
+        exp_samples: [{labels: '{alertname="ErrorBudgetBurning"}', value: 1}]
+
+  - name: neither a stranger's bad tokens nor a sale that sells out pages
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment"}', values: 0+1000x120}
+      - {series: 'tallowpay_http_responses_total{route="checkout", code="201"}', values: 0+1000x80 80005+5x39}
+      - {series: 'tallowpay_http_responses_total{route="checkout", code="409"}', values: 0x80 995+995x39}
+      - {series: 'tallowpay_http_responses_total{route="checkout", code="401"}', values: 0x10 50000+50000x49 2500000x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}
+
+  - name: checkouts that stop coming page within 45 s, and until one is paid
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_http_responses_total{route="checkout", code="201"}', values: 0+10x84 840x240 850+10x10}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 465s
+        exp_samples: [{labels: '{alertname="CheckoutsStopped"}', value: 1}]
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 26m
+        exp_samples: [{labels: '{alertname="CheckoutsStopped"}', value: 1}]
+      - {expr: ALERTS, eval_time: 1650s, exp_samples: []}
+
+  - name: a sixth of checkouts taking over a second pages, and so does a queue that stays
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_http_request_duration_seconds_bucket{route="checkout", le="1.0"}', values: 0+500x40}
+      - {series: 'tallowpay_http_request_duration_seconds_count{route="checkout"}', values: 0+600x40}
+      - {series: 'tallowpay_edge_queue_wait_seconds{flow="payment"}', values: 8x40}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 100s, exp_samples: []}
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150s
+        exp_samples: [{labels: '{alertname="CheckoutsSlow"}', value: 1}, {labels: '{alertname="PaymentsWaiting"}', value: 1}]
+
+  - name: the scaling signal stands still under a ceiling, and follows demand down after it
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment", kind="first"}', values: 0+500x24 13500+1500x5 21250+250x60}
+      - {series: 'tallowpay_edge_attempts_total{flow="quote", kind="first"}', values: 0+500x92}
+      - {series: 'tallowpay_edge_ceiling{flow="payment"}', values: 0x24 1x5 0x60}
+    promql_expr_test:
+      - expr: round(tier:tallowpay_demand:rate1m{tier=~"pricing|store"})
+        eval_time: 160s
+        exp_samples: [{labels: '{tier="pricing"}', value: 200}, {labels: '{tier="store"}', value: 100}]
+      - expr: round(tier:tallowpay_demand:rate1m{tier="ledger"})
+        eval_time: 240s
+        exp_samples: [{labels: '{tier="ledger"}', value: 50}]

@@ -1,4 +1,5 @@
-# Scrapes one cluster. Copy the cluster folder's prometheus-targets.json beside this file.
+# Scrapes one cluster. Point `files` at the cluster folder's own prometheus-targets.json, since a copy misses added nodes.
+# The alerts' windows and waits are made for these intervals.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

@@ -1,5 +1,6 @@
 package dev.tallowpay.system;
 
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -86,6 +87,11 @@ class MonitoringTest {
     }
 
     @Test
+    void recordedIncidentsPageInTimeAndNameTheirTier() {
+        Shell.run("promtool", "test", "rules", "platform/system-tests/src/test/resources/incidents.test.yaml").ok();
+    }
+
+    @Test
     void theDashboardsQueriesParse() throws IOException {
         ObjectMapper json = new ObjectMapper();
         List<String> queries =
@@ -102,11 +108,17 @@ class MonitoringTest {
 
     @Test
     void everyAlertHasARunbookEntry() throws IOException {
-        Set<String> alerts = matches(Pattern.compile("- alert: (\\w+)"), Files.readString(OPS.resolve("alerts.yaml")));
+        String rules = Files.readString(OPS.resolve("alerts.yaml"));
+        Set<String> alerts = matches(Pattern.compile("- alert: (\\w+)"), rules);
 
         assertThat(alerts)
                 .isNotEmpty()
                 .isSubsetOf(matches(Pattern.compile("\\| `(\\w+)` \\|"), Files.readString(MANUAL)));
+        for (String alert : alerts) {
+            String anchor = alert.toLowerCase(Locale.ROOT);
+            assertThat(rules).contains("runbook_url: docs/operations.md#" + anchor + "\n");
+            assertThat(MANUAL).content().contains("| `" + alert + "` | <a id=\"" + anchor + "\"></a>");
+        }
     }
 
     private static Set<String> matches(Pattern pattern, String text) {

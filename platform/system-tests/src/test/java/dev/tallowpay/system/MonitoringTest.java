@@ -1,6 +1,5 @@
 package dev.tallowpay.system;
 
-import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -88,7 +88,8 @@ class MonitoringTest {
 
     @Test
     void recordedIncidentsPageInTimeAndNameTheirTier() {
-        Shell.run("promtool", "test", "rules", "platform/system-tests/src/test/resources/incidents.test.yaml").ok();
+        Shell.run("promtool", "test", "rules", "platform/system-tests/src/test/resources/incidents.test.yaml")
+                .ok();
     }
 
     @Test

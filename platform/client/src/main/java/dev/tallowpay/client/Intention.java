@@ -98,7 +98,10 @@ public final class Intention {
             gateway = (gateway + 1) % gateways;
             unheard = false;
         }
-        boolean anywhere = greetsFirst || failedConnects > 0 || (wasDisconnected && !paced && ticket == null);
+        boolean anywhere = connections.shuns(gateway)
+                || greetsFirst
+                || failedConnects > 0
+                || (wasDisconnected && !paced && ticket == null);
         C connection = anywhere ? connections.toAny(gateway) : connections.to(gateway);
         gateway = connection.gateway();
         return connection;

@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
 import dev.tallowpay.gateway.api.Cors;
 import dev.tallowpay.gateway.api.EdgeLink;
+import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.gateway.oidc.CurrentSignIn;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayRole implements Role {
     private final Edge edge;
     private final EventWaits waits;
+    private final Health health;
     private final HttpServer server;
     private final Cors cors;
     private final CurrentSignIn signIn;
@@ -37,6 +39,8 @@ public final class GatewayRole implements Role {
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
         this.edge = edge;
         this.waits = new EventWaits(node);
+        this.health = new Health(node);
+        edge.reportTo(health);
         Loop home = node.loop();
         ApiMetrics metrics = new ApiMetrics(node.metrics());
         // It chooses only the call's queue and subset. The inner tiers find the slot, however old this is.
@@ -51,12 +55,14 @@ public final class GatewayRole implements Role {
                     settings.tokenKeys(),
                     signIn.on(loop),
                     cors,
+                    health::view,
                     placement::get,
                     link.waitingIn(waits),
                     loop.roughClock(),
                     metrics);
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
+        health.onChange(server::tellNews);
         edge.whenReady(() -> listen(node, settings.address()));
     }
 
@@ -100,7 +106,15 @@ public final class GatewayRole implements Role {
 
     @Override
     public Map<String, Object> status() {
-        return Map.of("connections", server.connections(), "io_threads", server.ioThreads(), "draining", draining);
+        return Map.of(
+                "connections",
+                server.connections(),
+                "io_threads",
+                server.ioThreads(),
+                "draining",
+                draining,
+                "fit",
+                health.view().fit());
     }
 
     @Override

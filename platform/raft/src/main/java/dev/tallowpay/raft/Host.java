@@ -25,4 +25,9 @@ public interface Host {
 
     /** How much the process is held up by things other than its own work and its log's disk. */
     long delayNanos();
+
+    /** Whether that replica runs on other CPUs than this one. */
+    default boolean isElsewhere(int replica) {
+        return false;
+    }
 }

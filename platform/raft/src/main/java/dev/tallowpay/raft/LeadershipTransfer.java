@@ -18,6 +18,17 @@ final class LeadershipTransfer {
     private static final int SLOW_FACTOR = 4;
     private static final long SLOW_FOR_MILLIS = 400;
 
+    /** A wait for the CPU is steadier than a disk's syncs, so less of it is a reason to go to another machine. */
+    private static final long STARVED_MARGIN_MICROS = 6_000;
+
+    private static final int STARVED_FACTOR = 3;
+
+    /** Leading may itself be what starves a full machine, and such a slight reason moves it only once in this time. */
+    private static final long LEAST_TENURE_MILLIS = 10_000;
+
+    /** In ticks. */
+    private static final int SMOOTHING = 64;
+
     /** A handover refuses a few calls, so balance waits until the trouble is well over. */
     private static final long PREFERRED_FIT_FOR_MILLIS = 30_000;
 
@@ -27,6 +38,9 @@ final class LeadershipTransfer {
     private final Member member;
     private final Followers followers;
 
+    private final long ledFrom;
+    private long usualOwnMicros;
+    private long usualPreferredMicros;
     private long commitAtLastTick;
     private long notSlowAt;
     private long preferredUnfitAt;
@@ -41,6 +55,7 @@ final class LeadershipTransfer {
         this.followers = followers;
         notSlowAt = member.clock().millis();
         preferredUnfitAt = notSlowAt;
+        ledFrom = notSlowAt;
     }
 
     boolean underWay() {
@@ -75,14 +90,23 @@ final class LeadershipTransfer {
     void tick() {
         long now = member.clock().millis();
         long ownDelay = member.delayMicros();
-        Optional<FollowerProgress> faster = fittest().filter(feed -> muchSlower(ownDelay, feed.delayMicros()));
+        long ownWait = member.host().delayNanos() / 1_000;
+        boolean settled = now - ledFrom >= LEAST_TENURE_MILLIS;
+        Optional<FollowerProgress> faster = fittest()
+                .filter(feed -> muchSlower(ownDelay, feed.delayMicros())
+                        || (settled && starved(ownWait, feed.delayMicros(), feed)));
         Optional<FollowerProgress> preferred = followers.voters().stream()
                 .filter(feed -> member.rank(feed.follower()) == 0)
                 .filter(this::couldInherit)
                 .filter(feed -> feed.delayMicros() < ownDelay + SLOW_MARGIN_MICROS)
                 .findAny();
+        usualOwnMicros += (ownDelay - usualOwnMicros) / SMOOTHING;
+        preferred.ifPresent(feed -> usualPreferredMicros += (feed.delayMicros() - usualPreferredMicros) / SMOOTHING);
         notSlowAt = faster.isEmpty() ? now : notSlowAt;
-        preferredUnfitAt = preferred.isEmpty() ? now : preferredUnfitAt;
+        boolean preferredFit = preferred
+                .filter(feed -> !starved(usualPreferredMicros, usualOwnMicros, feed))
+                .isPresent();
+        preferredUnfitAt = preferredFit ? preferredUnfitAt : now;
         commitAtLastTick = member.log().commit();
 
         if (heir != null) {
@@ -114,6 +138,11 @@ final class LeadershipTransfer {
 
     private static boolean muchSlower(long ownMicros, long theirMicros) {
         return ownMicros > SLOW_FACTOR * theirMicros + SLOW_MARGIN_MICROS;
+    }
+
+    private boolean starved(long oneMicros, long otherMicros, FollowerProgress peer) {
+        return oneMicros > STARVED_FACTOR * otherMicros + STARVED_MARGIN_MICROS
+                && member.host().isElsewhere(peer.follower());
     }
 
     private Optional<FollowerProgress> fittest() {

@@ -133,6 +133,11 @@ public final class Roster {
         return zones.getOrDefault(peer.id(), "");
     }
 
+    /** Equal for nodes that are likely to be lost together: its zone if its host has declared one, or else its machine. */
+    public Object failsWith(Peer peer) {
+        return zone(peer).isEmpty() ? peer.machine() : zone(peer);
+    }
+
     /** Whether a call stays in its gateway's {@link #locality} as far as the ledger. */
     boolean keepsCallsLocal() {
         return selfContained || zonesAlike;

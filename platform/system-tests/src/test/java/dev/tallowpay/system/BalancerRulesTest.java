@@ -15,6 +15,7 @@ import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -35,10 +36,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,7 +239,7 @@ class BalancerRulesTest {
         }
     }
 
-    @Tag("known-issue")
+    /** No request waits long enough for nginx to give up on it, so only a probe can tell. */
     @Test
     void aFrozenGatewayIsShunnedThoughItsCallersHadLeft() throws Exception {
         var frozen = new ServerSocket(0, 4 * KEYS, InetAddress.getLoopbackAddress());
@@ -247,30 +248,64 @@ class BalancerRulesTest {
         try (Nginx nginx = Nginx.start(
                 dir,
                 List.of(gateway(answering(201, "applied")), address),
-                "log_format tries $upstream_addr; access_log tries.log tries;",
-                text -> text.replace("read_timeout 32s", "read_timeout 5s")
-                        .replace("connect_timeout 500ms", "connect_timeout 5s")
-                        .replace("~^[12]?[0-9][.]", "~^[0-3][.]")
+                "access_log off;",
+                text -> text.replace("read_timeout 32s", "read_timeout 1h")
                         .replace("fail_timeout=1s", "fail_timeout=1h"))) {
-            for (int i = 0; i < KEYS; i++) {
-                try (Socket hurried =
-                        new Socket(nginx.url().getHost(), nginx.url().getPort())) {
-                    hurried.getOutputStream().write("GET /v1/account HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
-                }
-            }
-            for (int i = 0; i < KEYS; i++) {
-                assertThat(roundsOfRequest(i))
-                        .as("none follows the longest deadline")
-                        .hasSize(1);
-            }
-            assertThat(Files.readAllLines(dir.resolve("tries.log")))
-                    .as("this known issue seems cured: expect no request to end at the frozen gateway")
-                    .contains(address);
+            Eventually.until("a probe to time out", () -> {
+                leaveAtOnce(nginx.url());
+                return contentOf(dir.resolve("nginx.out").toFile()).contains("upstream timed out");
+            });
 
             for (int key = 0; key < KEYS; key++) {
                 assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
-                assertThat(roundsOfRequest(KEYS + key)).doesNotContain(address);
             }
+        }
+    }
+
+    @Test
+    void aGatewayThatIsFoundUnfitLosesItsShareUnlessAllAre() throws Exception {
+        Set<String> unfit = ConcurrentHashMap.newKeySet();
+        var probes = new CopyOnWriteArrayList<String>();
+        List<String> gateways = new ArrayList<>();
+        for (String name : List.of("one", "two", "three")) {
+            gateways.add(gateway(answering(201, name), probe -> {
+                boolean fails = unfit.contains(name);
+                answering(fails ? 503 : 200, name).handle(probe);
+                probes.add(probe.getRequestMethod() + " " + probe.getRequestURI() + (fails ? " " + name : ""));
+            }));
+        }
+        try (Nginx nginx = Nginx.start(
+                dir, gateways, "access_log off;", text -> text.replace("fail_timeout=1s", "fail_timeout=1h"))) {
+            unfit.add("two");
+            callUntil(nginx.url(), () -> probes.contains("GET /fitz two"));
+            assertThat(servers(nginx.url())).containsExactlyInAnyOrder("one", "three");
+
+            unfit.addAll(List.of("one", "three"));
+            callUntil(nginx.url(), () -> probes.containsAll(List.of("GET /fitz one", "GET /fitz three")));
+            assertThat(servers(nginx.url())).containsExactlyInAnyOrder("one", "two", "three");
+        }
+    }
+
+    private void callUntil(URI balancer, BooleanSupplier done) {
+        Eventually.until("a probe", () -> {
+            leaveAtOnce(balancer);
+            return done.getAsBoolean();
+        });
+    }
+
+    private Set<String> servers(URI balancer) throws IOException, InterruptedException {
+        Set<String> seen = new HashSet<>();
+        for (int key = 0; key < 2 * KEYS; key++) {
+            seen.addAll(outcomes(balancer, "k" + key));
+        }
+        return seen;
+    }
+
+    private static void leaveAtOnce(URI balancer) {
+        try (Socket hurried = new Socket(balancer.getHost(), balancer.getPort())) {
+            hurried.getOutputStream().write("GET /v1/orders?limit=1 HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -421,8 +456,13 @@ class BalancerRulesTest {
     }
 
     private String gateway(HttpHandler handler) throws IOException {
+        return gateway(handler, answering(200, "fit"));
+    }
+
+    private String gateway(HttpHandler handler, HttpHandler probes) throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.createContext("/fitz", probes);
         servers.add(server);
         server.start();
         return "127.0.0.1:" + server.getAddress().getPort();

@@ -3,6 +3,7 @@ package dev.tallowpay.harness.load;
 import dev.tallowpay.client.connection.Dial;
 import dev.tallowpay.harness.history.LoadLog.Lag;
 import dev.tallowpay.harness.load.http.HolderProcesses;
+import dev.tallowpay.overload.StandbySetting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -62,7 +63,8 @@ final class HeldConnections implements AutoCloseable {
         HolderProcesses processes = HolderProcesses.withinLimits(target.gateways(), target.trustedCertificate());
         for (Lane lane : connected) {
             double rate = world.workload().peakPerSecond() * devices(lane) / world.devices();
-            lane.switchboard.start(processes, processes.neededFor(devices(lane) + overflowPerLane, rate));
+            int sockets = devices(lane) * (world.gateways().size() < StandbySetting.LEAST_FLEET ? 1 : 2);
+            lane.switchboard.start(processes, processes.neededFor(sockets + overflowPerLane, rate));
         }
         long from = System.nanoTime();
         lanes.each(lane -> {

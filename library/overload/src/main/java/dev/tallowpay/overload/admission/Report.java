@@ -21,7 +21,7 @@ final class Report {
 
     private static final byte FORMAT = 1;
     private static final int HEAD_BYTES = 1 + Integer.BYTES + 1 + Long.BYTES;
-    private static final int FIGURE_BYTES = Short.BYTES + Float.BYTES;
+    static final int FIGURE_BYTES = Short.BYTES + Float.BYTES;
 
     int server;
     State state = State.SERVING;
@@ -80,6 +80,20 @@ final class Report {
 
     /** Reads to the end of the buffer. Null if that is no report in this format. */
     static @Nullable Report read(ByteBuffer from, int populations) {
+        Report report = readHead(from, populations);
+        while (report != null && from.hasRemaining()) {
+            int place = Short.toUnsignedInt(from.getShort());
+            float figure = from.getFloat();
+            // A later release may have more classes.
+            if (place < report.figures.length && Float.isFinite(figure)) {
+                report.figures[place] = figure;
+            }
+        }
+        return report;
+    }
+
+    /** The same, up to the figures. */
+    static @Nullable Report readHead(ByteBuffer from, int populations) {
         if (from.remaining() < HEAD_BYTES
                 || (from.remaining() - HEAD_BYTES) % FIGURE_BYTES != 0
                 || from.get() != FORMAT) {
@@ -93,14 +107,6 @@ final class Report {
         }
         report.state = State.values()[state];
         report.uptimeNanos = from.getLong();
-        while (from.hasRemaining()) {
-            int place = Short.toUnsignedInt(from.getShort());
-            float figure = from.getFloat();
-            // A later release may have more classes.
-            if (place < report.figures.length && Float.isFinite(figure)) {
-                report.figures[place] = figure;
-            }
-        }
         return report;
     }
 }

@@ -2,8 +2,10 @@ package dev.tallowpay.client.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.overload.StandbySetting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public abstract class Connection {
 
     private long begunAt;
     private long dialNanos;
+    private int name;
     private State state = State.DIALING;
     private boolean retired;
     private boolean watched;
@@ -103,6 +106,9 @@ public abstract class Connection {
 
     /** Asks the peer for any reply. False if the protocol has no way to. */
     protected abstract boolean ping();
+
+    /** Asks the peer for news of the gateway with this name. Only a peer that has given its own is asked. */
+    protected void askForNews(int gatewayName) {}
 
     protected abstract void closeWhenIdle();
 
@@ -170,9 +176,23 @@ public abstract class Connection {
         pinged = true;
     }
 
+    /** Reports the peer's HTTP/2 settings. The first come before the end of the dial. */
+    protected final void heardSettings(Map<Character, Long> settings) {
+        name = settings.getOrDefault(StandbySetting.NAME, (long) name).intValue();
+        Long unfit = settings.get(StandbySetting.UNFIT);
+        if (unfit != null) {
+            owner().told(this, unfit.intValue());
+        }
+    }
+
+    /** Whether it is to stay open while it is idle. */
+    protected final boolean standsBy() {
+        return owner().standby.holds(this);
+    }
+
     /** Reports any frame from the peer. */
     protected final void heard() {
-        owner().unanswered.clear(gateway);
+        owner().heard(this);
         unheard = 0;
         if (pinged) {
             pinged = false;
@@ -196,6 +216,16 @@ public abstract class Connection {
         owner = connections;
         begunAt = connections.transport.nanos() - LONGEST_DIAL_NANOS;
         state = State.OPEN;
+    }
+
+    /** 0 if the peer has given none. */
+    final int name() {
+        return name;
+    }
+
+    /** Whether a request could leave on it now. */
+    final boolean usable() {
+        return state == State.OPEN && !retired && capacity() > 0;
     }
 
     /** Whether it is open, and neither end owes the other anything. */
@@ -225,6 +255,12 @@ public abstract class Connection {
 
     final boolean retired() {
         return retired;
+    }
+
+    /** It is given up if the peer stays silent. */
+    final void probe() {
+        asked();
+        ping();
     }
 
     /** It gets no new requests. */
@@ -277,6 +313,11 @@ public abstract class Connection {
             unheard = 1;
             unheardSince = now;
             owedSince = now;
+        }
+        if (owner().shuns(gateway) && now - unheardSince >= LOOK_NANOS) {
+            // A gateway that is only slow has answered by now.
+            close();
+            return;
         }
         if (!pinged) {
             if (now - unheardSince >= (unheard < MANY_UNHEARD ? PING_AFTER_NANOS : LOOK_NANOS)) {

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A device's connections, usually one. It moves to another gateway only once a connection to that one has opened. So no
+ * A device's connections: usually one, and its {@link Standby}. It moves to another gateway only once a connection to that one has opened. So no
  * call waits for a move, and a device whose gateways are all silent stays where its requests are. The exception is a
  * silent gateway that cannot be pinged, where an open connection shows nothing. Not thread-safe.
  */
@@ -15,11 +15,12 @@ public final class Connections<C extends Connection> {
 
     final Transport<C> transport;
     final Unanswered unanswered = new Unanswered();
+    final Standby standby;
 
     private final Home home;
     private final List<C> all = new ArrayList<>(1);
 
-    /** The dial that, if it opens, moves the device. */
+    /** The dial that moves the device if it opens, or the open connection that does if it replies. */
     private @Nullable Connection successor;
 
     /** Whether that dial was begun because of silence. */
@@ -30,6 +31,7 @@ public final class Connections<C extends Connection> {
     public Connections(Transport<C> transport, Home home) {
         this.transport = transport;
         this.home = home;
+        this.standby = new Standby(this);
     }
 
     public Home home() {
@@ -65,12 +67,19 @@ public final class Connections<C extends Connection> {
         if (leftUnanswered(home.gateway())) {
             home.moveTo(home.another());
         }
+        int healed = standby.called();
         Home.Start start = home.start(write, now);
         int drawn = home.draw(now);
-        if (drawn != home.gateway() && successor == null) {
-            dialSuccessor(drawn, false);
+        int wanted = healed >= 0 ? healed : drawn;
+        if (wanted != home.gateway() && successor == null && !shuns(wanted)) {
+            approach(wanted);
         }
         return start;
+    }
+
+    /** Whether the fleet has found this gateway unfit, and the device has left it for that. */
+    public boolean shuns(int gateway) {
+        return standby.shuns(gateway);
     }
 
     /** Whether this gateway cannot be pinged, and has answered nothing for so long that calls should go elsewhere. */
@@ -94,7 +103,7 @@ public final class Connections<C extends Connection> {
         if (leftUnanswered(home.gateway())
                 || all.stream()
                         .noneMatch(each -> each.gateway() == home.gateway() && !each.retired() && each.hasRoom())) {
-            home.moveTo(choice);
+            home.moveTo(standby.refugeOr(choice));
         }
         return to(home.gateway());
     }
@@ -106,13 +115,66 @@ public final class Connections<C extends Connection> {
                 home.moveTo(home.another());
             }
         } else if (connection.equals(successor)) {
-            successor = null;
-            silentSeconds = 0;
-            unanswered.clear(connection.gateway());
-            home.moveTo(connection.gateway());
-            List.copyOf(all).stream().filter(other -> !other.equals(connection)).forEach(Connection::retire);
+            moveTo(connection);
         } else {
             recovered(connection);
+            standby.review();
+        }
+    }
+
+    void heard(Connection connection) {
+        unanswered.clear(connection.gateway());
+        standby.heard(connection);
+        if (connection.equals(successor) && connection.usable()) {
+            moveTo(connection);
+        }
+    }
+
+    void told(Connection by, int unfitName) {
+        standby.told(by, unfitName);
+        Connection overtaken = successor;
+        if (overtaken != null && (fleeing ? by.gateway() == home.gateway() : shuns(overtaken.gateway()))) {
+            giveUpSuccessor(overtaken);
+        }
+        // While it is away it has no standby. So it returns at once if that takes no dial.
+        int healed = standby.healed();
+        if (healed >= 0 && successor == null && openTo(healed) != null) {
+            approach(healed);
+        }
+    }
+
+    private void moveTo(Connection next) {
+        successor = null;
+        silentSeconds = 0;
+        unanswered.clear(next.gateway());
+        standby.moved(next, fleeing ? null : openTo(home.gateway()));
+        home.moveTo(next.gateway());
+        List.copyOf(all).stream()
+                .filter(other -> !other.equals(next) && !standby.holds(other))
+                .forEach(Connection::retire);
+        standby.review();
+    }
+
+    /** Null if a request could not leave for that gateway now. */
+    @Nullable
+    Connection openTo(int gateway) {
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).gateway() == gateway && all.get(i).usable()) {
+                return all.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** A connection that the device has kept needs no handshake, but its peer may have gone without closing it. */
+    private void approach(int gateway) {
+        Connection kept = openTo(gateway);
+        if (kept != null && kept.name() != 0) {
+            successor = kept;
+            fleeing = false;
+            kept.probe();
+        } else {
+            dialSuccessor(gateway, false);
         }
     }
 
@@ -131,12 +193,15 @@ public final class Connections<C extends Connection> {
             return;
         }
         silentSeconds = 0;
-        Connection needless = successor;
-        if (needless != null && fleeing) {
-            successor = null;
-            needless.retire();
-            needless.close();
+        if (successor != null && fleeing) {
+            giveUpSuccessor(successor);
         }
+    }
+
+    private void giveUpSuccessor(Connection needless) {
+        successor = null;
+        needless.retire();
+        needless.close();
     }
 
     boolean isSuccessor(Connection connection) {
@@ -144,7 +209,9 @@ public final class Connections<C extends Connection> {
     }
 
     void forget(Connection connection) {
-        all.removeIf(connection::equals);
+        if (all.removeIf(connection::equals)) {
+            standby.lost(connection);
+        }
         if (connection.equals(successor)) {
             successor = null;
         }

@@ -170,6 +170,11 @@ public final class HttpConnection extends Connection {
     }
 
     @Override
+    protected void askForNews(int gatewayName) {
+        channel().writeAndFlush(questions.askForNews(gatewayName));
+    }
+
+    @Override
     protected void closeWhenIdle() {
         leaving = true;
         if (underWay == 0) {
@@ -282,6 +287,7 @@ public final class HttpConnection extends Connection {
             } else {
                 if (message instanceof Http2SettingsFrame theirs) {
                     acknowledge(theirs);
+                    heardSettings(theirs.settings());
                 }
                 dialed(Dial.OPENED);
                 questions.read(message);
@@ -291,7 +297,7 @@ public final class HttpConnection extends Connection {
 
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof IdleStateEvent && underWay == 0) {
+            if (event instanceof IdleStateEvent && underWay == 0 && !standsBy()) {
                 close();
             }
         }

@@ -2,6 +2,7 @@ package dev.tallowpay.client.http;
 
 import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.overload.RetryPlan;
+import dev.tallowpay.overload.StandbySetting;
 import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2SettingsAckFrame;
@@ -20,14 +21,24 @@ final class Questions {
 
     /** Returns the frame to send. */
     Http2SettingsFrame ask(CompletableFuture<Welcome> reply) {
+        return frame(RetryPlan.ROOM_SETTING, 1, reply);
+    }
+
+    /** It is acknowledged as a question is. */
+    Http2SettingsFrame askForNews(int name) {
+        return frame(StandbySetting.NAME, name, new CompletableFuture<>());
+    }
+
+    private Http2SettingsFrame frame(char setting, int value, CompletableFuture<Welcome> reply) {
         open.add(reply);
         var question = new Http2Settings();
-        question.put(RetryPlan.ROOM_SETTING, Long.valueOf(1));
+        question.put(setting, Long.valueOf(Integer.toUnsignedLong(value)));
         return new DefaultHttp2SettingsFrame(question);
     }
 
     static boolean isAnswer(Http2SettingsFrame frame) {
-        return frame.settings().containsKey(RetryPlan.ROOM_SETTING);
+        return frame.settings().containsKey(RetryPlan.ROOM_SETTING)
+                || frame.settings().containsKey(StandbySetting.UNFIT);
     }
 
     void read(Object frame) {

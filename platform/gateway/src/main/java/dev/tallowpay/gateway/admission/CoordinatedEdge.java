@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.gateway.admission.Broadcast.Topic;
+import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.InputQueue;
@@ -46,6 +47,7 @@ public final class CoordinatedEdge implements Edge {
     private final ByteBuffer news = ByteBuffer.allocate(MOST_NEWS_BYTES);
     private final InputQueue input = new InputQueue();
     private final long epochNanos;
+    private @Nullable Health health;
     private long reportedIn;
     private boolean pumpDue;
     private long ticks;
@@ -72,7 +74,12 @@ public final class CoordinatedEdge implements Edge {
                 new TicketOffice(clock, settings.secret(), settings.epochNanos()),
                 clock,
                 random);
-        broadcast.listen(Topic.REPORT, (_, report) -> controller.hear(report));
+        broadcast.listen(Topic.REPORT, (_, report) -> {
+            if (health != null) {
+                health.hear(report);
+            }
+            controller.hear(report);
+        });
         broadcast.listen(Topic.REFUSALS, (_, records) -> {
             clock.stopAt(loop.nanos());
             RefusalRecords.read(records, refused::learn);
@@ -87,12 +94,18 @@ public final class CoordinatedEdge implements Edge {
     }
 
     private void tick() {
+        if (health != null) {
+            controller.shun(health.view().unfit());
+        }
         byte[] report = controller.tick();
+        ByteBuffer remarked = health == null
+                ? ByteBuffer.wrap(report)
+                : health.tick(report, way.metrics().paymentsArrived, way.metrics().paymentsAnswered);
         // Idle gateways all report in the same tick, so that each passes the others' reports on in one message.
         long period = (loop.nanos() + epochNanos) / AdmissionController.IDLE_PERIOD.toNanos();
         if (!controller.idle() || period != reportedIn) {
             reportedIn = period;
-            broadcast.publish(Topic.REPORT, ByteBuffer.wrap(report));
+            broadcast.publish(Topic.REPORT, remarked);
         }
         broadcast.flush();
         if (++ticks % TICKS_PER_SAVE == 0) {
@@ -216,6 +229,11 @@ public final class CoordinatedEdge implements Edge {
         way.metrics().greeted(room);
         way.observer().sent(WorkObserver.Upkeep.GREETINGS);
         return room;
+    }
+
+    @Override
+    public void reportTo(Health own) {
+        health = own;
     }
 
     @Override

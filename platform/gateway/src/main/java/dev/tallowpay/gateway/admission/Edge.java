@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
@@ -18,6 +19,9 @@ public interface Edge {
     default void whenReady(Runnable ready) {
         ready.run();
     }
+
+    /** An edge that exchanges reports with the other gateways passes them all through this. */
+    default void reportTo(Health health) {}
 
     /** Hears that the gateway is about to close its port for good. */
     default void leaving() {}

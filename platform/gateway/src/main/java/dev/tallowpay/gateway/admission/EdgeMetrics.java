@@ -23,6 +23,11 @@ final class EdgeMetrics {
     private final CounterDataPoint[] booked = new CounterDataPoint[Flow.values().length];
     private final CounterDataPoint[] queued = new CounterDataPoint[Flow.values().length];
 
+    /** For the fleet's verdict on this gateway. */
+    long paymentsArrived;
+
+    long paymentsAnswered;
+
     EdgeMetrics(PrometheusRegistry registry) {
         Counter arrivals = Counters.register(
                 registry,
@@ -101,6 +106,7 @@ final class EdgeMetrics {
 
     void arrived(Flow flow, AttemptKind kind) {
         attempts[flow.ordinal()][kind.ordinal()].inc();
+        paymentsArrived += flow == Flow.PAYMENT ? 1 : 0;
     }
 
     void greeted(boolean room) {
@@ -109,7 +115,7 @@ final class EdgeMetrics {
 
     void ended(Flow flow, Verdict verdict) {
         switch (verdict.reply()) {
-            case Reply.Answer _ -> {}
+            case Reply.Answer _ -> paymentsAnswered += flow == Flow.PAYMENT ? 1 : 0;
             case Reply.Refused(Cause cause) -> refusals(flow, cause).inc();
             case Reply.Unknown(Cause cause) ->
                 unanswered.labelValues(flow.label(), "unknown", cause.label()).inc();

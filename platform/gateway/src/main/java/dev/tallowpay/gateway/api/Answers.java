@@ -77,6 +77,10 @@ final class Answers {
                 : hinted(problem(Problem.UNAVAILABLE, "this gateway is stopping", _ -> {}), 0, null);
     }
 
+    Outbound unfit() {
+        return hinted(problem(Problem.UNAVAILABLE, "other gateways should have this one's callers", _ -> {}), 0, null);
+    }
+
     /** For an attempt that is refused unread. */
     Outbound unbooked(Problem problem, Effect effect, RandomGenerator random) {
         return hinted(refused(problem, effect), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);

@@ -12,6 +12,7 @@ import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
 import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
 import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
 import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
+import dev.tallowpay.gateway.health.FleetView;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
@@ -55,6 +56,7 @@ public final class Api implements RequestHandler {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Authenticator tokens;
     private final Cors cors;
+    private final Supplier<FleetView> fleet;
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
     private final Crowds crowds;
@@ -65,24 +67,31 @@ public final class Api implements RequestHandler {
 
     /** With only the cluster's own tokens, and no CORS. */
     public Api(TokenKeys keys, Supplier<Placement> placement, EdgeLink edge, Clock clock, ApiMetrics metrics) {
-        this(keys, () -> null, Cors.OFF, placement, edge, clock, metrics);
+        this(keys, () -> null, Cors.OFF, () -> FleetView.ALONE, placement, edge, clock, metrics);
     }
 
     public Api(
             TokenKeys keys,
             Supplier<@Nullable ProviderTokens> providers,
             Cors cors,
+            Supplier<FleetView> fleet,
             Supplier<Placement> placement,
             EdgeLink edge,
             Clock clock,
             ApiMetrics metrics) {
         this.tokens = new Authenticator(keys, providers, clock);
         this.cors = cors;
+        this.fleet = fleet;
         this.edge = edge;
         this.clock = clock;
         this.attempts = new AttemptReader(keys, placement, random);
         this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
+    }
+
+    @Override
+    public FleetView fleet() {
+        return fleet.get();
     }
 
     @Override
@@ -176,6 +185,8 @@ public final class Api implements RequestHandler {
                 exchange.end(new Outbound(200, Answers.JSON, OPEN_API));
             } else if (route == Route.READY) {
                 exchange.end(answers.readiness(!draining));
+            } else if (route == Route.FIT) {
+                exchange.end(fleet().fit() ? answers.readiness(!draining) : answers.unfit());
             } else {
                 attempt(request, target, exchange);
             }

@@ -37,7 +37,9 @@ enum Route {
     /** Answered by the gateway itself. */
     OPENAPI("GET", "/openapi.json", OperationCase.OPERATION_NOT_SET),
     /** For balancers; also answered here. */
-    READY("GET", "/readyz", OperationCase.OPERATION_NOT_SET);
+    READY("GET", "/readyz", OperationCase.OPERATION_NOT_SET),
+    /** The same, and it fails while the fleet finds this gateway unfit. */
+    FIT("GET", "/fitz", OperationCase.OPERATION_NOT_SET);
 
     static final Route[] ALL = values();
 

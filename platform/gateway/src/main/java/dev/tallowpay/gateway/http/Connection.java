@@ -166,6 +166,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         intake.age().leaveUnread(now());
         all.loop().netty().register(channel);
         flushSoon();
+        tellNews();
         if (all.closing()) {
             announceClose();
         } else if (all.passesOn()) {
@@ -236,6 +237,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void requestEnded() {
         inProgress--;
+        markActive();
+    }
+
+    void markActive() {
         if (activeIn != all.sweep()) {
             activeIn = all.sweep();
             all.touch(this);
@@ -299,6 +304,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (session != null) {
             session.announceClose();
         }
+    }
+
+    boolean standsBy() {
+        return session != null && session.standsBy();
+    }
+
+    /** Returns whether there was any for this caller. */
+    boolean tellNews() {
+        return session != null && !lingering && channel.isActive() && session.tellNews();
     }
 
     void inputEnded() {

@@ -43,6 +43,9 @@ final class Connections {
 
     private static final int EVICTION_CANDIDATES = 64;
 
+    /** A device's standby connection carries no request, and each renewal costs the packets of one. */
+    private static final int STANDBY_IDLE_LIMITS = 5;
+
     /** The resets of abandoned devices are spread over so many times the pause, and so add a fifth to the usual answers. */
     private static final int RESET_SPREAD = 5;
 
@@ -60,6 +63,7 @@ final class Connections {
     private final HttpMetrics metrics;
     private final AtomicInteger onAllLoops;
     private final Rationed unswept;
+    private final Crier crier;
     private final Thread thread = Thread.currentThread();
 
     /** The least recently active first. */
@@ -84,6 +88,7 @@ final class Connections {
             long sweep) {
         this.onAllLoops = onAllLoops;
         this.unswept = new Rationed(loop, 1);
+        this.crier = new Crier(loop);
         this.loop = loop;
         this.lateRefusals = new Trickle(50, 32, loop.nanos());
         this.limits = limits;
@@ -240,6 +245,10 @@ final class Connections {
         snapshot().forEach(Connection::announceClose);
     }
 
+    void tellNews() {
+        crier.beginRound(snapshot());
+    }
+
     /** After this, nothing here refers to the connection. */
     void release(Connection connection) {
         remove(connection);
@@ -276,7 +285,8 @@ final class Connections {
 
     private void sweep(Connection connection) {
         if (open.contains(connection)) {
-            connection.sweep(sweep - HttpLimits.SWEEPS_PER_SLOW_LIMIT - 1, sweep - sweepsPerIdleLimit - 1);
+            long idleSweeps = sweepsPerIdleLimit * (connection.standsBy() ? STANDBY_IDLE_LIMITS : 1);
+            connection.sweep(sweep - HttpLimits.SWEEPS_PER_SLOW_LIMIT - 1, sweep - idleSweeps - 1);
         }
     }
 

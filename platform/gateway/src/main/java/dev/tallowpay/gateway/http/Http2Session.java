@@ -7,6 +7,7 @@ import dev.tallowpay.gateway.http2.FrameReader;
 import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.gateway.http2.HeaderDecoder;
 import dev.tallowpay.overload.RetryPlan;
+import dev.tallowpay.overload.StandbySetting;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -52,6 +53,11 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     /** Whether the input is a device's few requests, which only our pause has made look like those of a busy caller. */
     private boolean gatheredInPause;
 
+    /** The name of the gateway that the caller wants news of, or 0; and whether it was last told that that one is unfit. */
+    private int watched;
+
+    private boolean toldUnfit;
+
     private long backlogPing;
     private long backlogPingAt;
 
@@ -74,6 +80,10 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         Http2Settings ours = new Http2Settings()
                 .maxConcurrentStreams(connection.all().limits().streams())
                 .maxHeaderListSize(FrameReader.MAX_HEADER_BLOCK_BYTES);
+        int name = connection.all().handler().fleet().name();
+        if (name != 0) {
+            ours.put(StandbySetting.NAME, Long.valueOf(name));
+        }
         Frames.settings(output().frames(), ours);
         Frames.windowUpdate(output().frames(), CONNECTION_WINDOW_BYTES);
     }
@@ -263,6 +273,33 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         } else {
             Frames.settingsAck(output().frames());
         }
+        Long name = settings.get(StandbySetting.NAME);
+        if (name != null) {
+            toldUnfit = false;
+            watched = name.intValue();
+            connection.markActive();
+            tellNews();
+        }
+    }
+
+    @Override
+    public boolean standsBy() {
+        return watched != 0;
+    }
+
+    @Override
+    public boolean tellNews() {
+        if (watched == 0
+                || closeAnnounced
+                || closing
+                || connection.all().handler().fleet().shuns(watched) == toldUnfit) {
+            return false;
+        }
+        toldUnfit = !toldUnfit;
+        Http2Settings news = new Http2Settings();
+        news.put(StandbySetting.UNFIT, Long.valueOf(toldUnfit ? Integer.toUnsignedLong(watched) : 0));
+        Frames.settings(output().frames(), news);
+        return true;
     }
 
     private void welcome(boolean room) {

@@ -131,6 +131,11 @@ public final class HttpServer {
         reportIfEmpty();
     }
 
+    /** Hears that {@link RequestHandler#fleet} has changed. */
+    public void tellNews() {
+        loops.onEach(each -> each.connections().tellNews());
+    }
+
     private void onEachConnection(Consumer<Connection> action) {
         loops.onEach(each -> each.connections().snapshot().forEach(action));
     }

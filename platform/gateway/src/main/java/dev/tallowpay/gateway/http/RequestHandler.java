@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.health.FleetView;
 import java.util.function.Consumer;
 
 /** What one of the server's loops does with a request. */
@@ -14,6 +15,11 @@ public interface RequestHandler {
     /** Whether a crowd has made it shed requests since it was last asked. This alone is called on the node's loop. */
     default boolean hasShed() {
         return false;
+    }
+
+    /** What callers are told of this gateway and the others. */
+    default FleetView fleet() {
+        return FleetView.ALONE;
     }
 
     /** The server has closed its port, and serves what it has. */

@@ -19,6 +19,16 @@ interface Session {
     /** Sends a few bytes that make no difference to a caller who reads them. */
     void knock();
 
+    /** Whether the caller has asked for news of another gateway. */
+    default boolean standsBy() {
+        return false;
+    }
+
+    /** Tells such a caller if that gateway has become unfit, or fit again, and returns whether it did. */
+    default boolean tellNews() {
+        return false;
+    }
+
     /** Asks the caller to send no more requests here, and serves those that are on their way. */
     void announceClose();
 

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.admission;
 
 import com.google.protobuf.Empty;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
@@ -161,6 +162,13 @@ final class EdgeBench {
     /** Puts the product's concurrency limit and stall detector in front of {@link #pricing}, on every route. */
     void guardRoutes() {
         guarded = true;
+    }
+
+    /** Has the present processes judge each other. */
+    List<Health> judgeGateways() {
+        List<Health> all = gateways.stream().map(Health::new).toList();
+        IntStream.range(0, all.size()).forEach(index -> edges.get(index).reportTo(all.get(index)));
+        return all;
     }
 
     void pause(int index) {

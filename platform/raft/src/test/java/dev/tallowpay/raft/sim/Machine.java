@@ -37,6 +37,7 @@ final class Machine {
     private long frozenUntil;
     private long diskStalledUntil;
     private long diskDelayNanos;
+    private long starvedNanos;
 
     Machine(Group group, int self) {
         this.group = group;
@@ -176,6 +177,15 @@ final class Machine {
 
     void slowDisk(long nanos) {
         diskDelayNanos = nanos;
+    }
+
+    /** Only what it reports. */
+    void starve(long nanos) {
+        starvedNanos = nanos;
+    }
+
+    long starvedNanos() {
+        return starvedNanos;
     }
 
     private long syncNanos() {

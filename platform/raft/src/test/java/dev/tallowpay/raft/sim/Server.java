@@ -220,6 +220,11 @@ final class Server implements Host {
 
     @Override
     public long delayNanos() {
-        return 0;
+        return machine.starvedNanos();
+    }
+
+    @Override
+    public boolean isElsewhere(int replica) {
+        return true;
     }
 }

@@ -79,6 +79,40 @@ class SingleFaultTest {
     }
 
     @Test
+    void aMildlyStarvedLeaderHandsOverAtOnceAndGetsItsPlaceBackOnlyWhenWell() {
+        group.world().runFor(10_000);
+        leader.starve(16 * MILLIS);
+        assertThat(group.longestOutageMillis(2_000)).isLessThan(UNNOTICED_MILLIS);
+        assertThat(group.leaders()).hasSize(1).doesNotContain(PREFERRED);
+        group.world().runFor(60_000);
+
+        leader.starve(0);
+        group.world().runFor(40_000);
+        assertThat(group.leaders()).containsExactly(PREFERRED);
+        assertThat(group.judge().elections()).isEqualTo(3);
+    }
+
+    @Test
+    void starvationThatFollowsTheLeadershipMovesItSeldom() {
+        for (int step = 0; step < 300; step++) {
+            group.machines().forEach(machine -> machine.starve(machine.is(Raft.State.LEADER) ? 16 * MILLIS : 0));
+            group.world().runFor(100);
+        }
+
+        assertThat(group.judge().elections()).isBetween(2L, 4L);
+    }
+
+    @Test
+    void aMildlySlowDiskOrMachinesThatAreAllStarvedMoveNothing() {
+        leader.slowDisk(15 * MILLIS);
+        group.world().runFor(20_000);
+        group.machines().forEach(machine -> machine.starve(40 * MILLIS));
+        group.world().runFor(20_000);
+
+        assertThat(group.judge().elections()).isEqualTo(1);
+    }
+
+    @Test
     void disksThatAreAllSlowMoveNothing() {
         group.machines().forEach(machine -> machine.slowDisk(150 * MILLIS));
         group.world().runFor(20_000);

@@ -52,6 +52,11 @@ final class Peers {
         return List.copyOf(others.keySet());
     }
 
+    boolean isElsewhere(int replica) {
+        Peer peer = others.get(replica);
+        return peer != null && !peer.isOnLoopback() && !peer.sharesMachineWith(node.self());
+    }
+
     /** This replica, and those that have lately sent it anything. */
     List<Integer> answering() {
         long now = node.loop().nanos();

@@ -308,5 +308,10 @@ final class ReplicaParts {
         public long delayNanos() {
             return rests() ? CatchUp.REST_NANOS : fitness.delayNanos();
         }
+
+        @Override
+        public boolean isElsewhere(int replica) {
+            return peers.isElsewhere(replica);
+        }
     }
 }

@@ -4,6 +4,7 @@ import dev.tallowpay.gateway.http2.FrameReader;
 import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.gateway.http2.HeaderDecoder;
 import dev.tallowpay.overload.RetryPlan;
+import dev.tallowpay.overload.StandbySetting;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -131,8 +132,16 @@ final class Http2Connection {
 
     void askForRoom(Consumer<Boolean> onReply, long now) {
         questions.add(onReply);
+        ask(RetryPlan.ROOM_SETTING, 1, now);
+    }
+
+    void askForNews(int gatewayName, long now) {
+        ask(StandbySetting.NAME, gatewayName, now);
+    }
+
+    private void ask(char setting, long value, long now) {
         Http2Settings question = new Http2Settings();
-        question.put(RetryPlan.ROOM_SETTING, Long.valueOf(1));
+        question.put(setting, Long.valueOf(value));
         ByteBuf out = out();
         int before = out.writerIndex();
         Frames.settings(out, question);
@@ -330,13 +339,16 @@ final class Http2Connection {
                 maxStreams = limit;
             }
             Long room = settings.get(RetryPlan.ROOM_SETTING);
-            if (room != null && wire != null) {
+            if ((room != null || settings.containsKey(StandbySetting.UNFIT)) && wire != null) {
                 wire.defer(() -> Frames.settingsAck(out()));
             } else {
                 Frames.settingsAck(out());
             }
             if (room != null && !questions.isEmpty()) {
                 questions.remove().accept(room != 0);
+            }
+            if (wire != null) {
+                wire.settings(settings);
             }
         }
 

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.load.http;
 
 import dev.tallowpay.client.connection.Dial;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +35,16 @@ public final class OwnConnection extends DeviceConnection implements Wire, Remot
     public void askForRoom(Consumer<Boolean> onReply) {
         http2.askForRoom(onReply, System.nanoTime());
         asked();
+    }
+
+    @Override
+    protected void askForNews(int gatewayName) {
+        http2.askForNews(gatewayName, System.nanoTime());
+    }
+
+    @Override
+    public void settings(Http2Settings theirs) {
+        heardSettings(theirs);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.Http2Settings;
 
 /** What carries the bytes of an {@link Http2Connection}. */
 interface Wire {
@@ -13,6 +14,8 @@ interface Wire {
     default void defer(Runnable write) {
         write.run();
     }
+
+    default void settings(Http2Settings theirs) {}
 
     /** Input has been decoded. */
     default void decoded() {}

@@ -10,7 +10,6 @@ import dev.tallowpay.store.recent.PartFiles;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -151,12 +150,14 @@ public final class ParityFiles {
 
     /** Leaves zeros for the steps that cannot be read, and returns false if there were any. */
     private static boolean read(FinishedFile file, long from, int length, int step, byte[] stripe) {
-        Arrays.fill(stripe, (byte) 0);
+        Arrays.fill(stripe, length, inPages(length), (byte) 0);
         boolean whole = true;
         for (int at = 0; at < length; at += step) {
+            int count = Math.min(step, length - at);
             try {
-                ByteBuffer.wrap(stripe).put(at, file.read(from + at, Math.min(step, length - at)));
+                file.read(from + at, stripe, at, count);
             } catch (IOException e) {
+                Arrays.fill(stripe, at, at + count, (byte) 0);
                 whole = false;
             }
         }

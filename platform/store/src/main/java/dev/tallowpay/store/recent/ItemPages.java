@@ -11,7 +11,8 @@ import java.util.List;
 final class ItemPages {
     private static final int PAGE_BYTES = 128 * 1024;
     private static final int LINE_BYTES = 64;
-    private static final int USUAL_LINES = 3;
+    private static final int USUAL_LINES = 4;
+    private static final int PREFETCHED_ITEMS = 64;
 
     /** An item that is longer than a page has an array to itself. */
     private final List<ByteBuffer> pages = new ArrayList<>();
@@ -83,9 +84,12 @@ final class ItemPages {
 
     /** Copies items end to end into an array that the next call uses again. */
     byte[] gather(int[] addresses) {
-        prefetch(addresses);
         int at = 0;
-        for (int address : addresses) {
+        for (int i = 0; i < addresses.length; i++) {
+            if (i % PREFETCHED_ITEMS == 0) {
+                prefetch(addresses, i, Math.min(addresses.length, i + PREFETCHED_ITEMS));
+            }
+            int address = addresses[i];
             ByteBuffer page = pages.get(address / PAGE_BYTES);
             int bytes = Item.sizeAt(page, address % PAGE_BYTES);
             gathered = at + bytes > gathered.length ? Arrays.copyOf(gathered, 2 * (at + bytes)) : gathered;
@@ -96,9 +100,10 @@ final class ItemPages {
     }
 
     /** So that their misses of the processor's cache overlap. */
-    private void prefetch(int[] addresses) {
+    private void prefetch(int[] addresses, int from, int until) {
         long sum = 0;
-        for (int address : addresses) {
+        for (int i = from; i < until; i++) {
+            int address = addresses[i];
             ByteBuffer page = pages.get(address / PAGE_BYTES);
             for (int line = 0; line < USUAL_LINES; line++) {
                 sum += page.get((address + line * LINE_BYTES) & (PAGE_BYTES - 1));

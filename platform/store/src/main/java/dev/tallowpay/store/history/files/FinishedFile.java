@@ -77,19 +77,19 @@ public record FinishedFile(Path path, FileChannel channel) implements AutoClosea
     }
 
     public byte[] read(long offset, int count) throws IOException {
-        return read(offset, new byte[count], count);
+        byte[] bytes = new byte[count];
+        read(offset, bytes, 0, count);
+        return bytes;
     }
 
-    /** Into the beginning of the array, which it returns. */
-    public byte[] read(long offset, byte[] bytes, int count) throws IOException {
+    public void read(long offset, byte[] bytes, int from, int count) throws IOException {
         for (int at = 0; at < count; ) {
-            int read = readSome(ByteBuffer.wrap(bytes, at, Math.min(STEP_BYTES, count - at)), offset + at);
+            int read = readSome(ByteBuffer.wrap(bytes, from + at, Math.min(STEP_BYTES, count - at)), offset + at);
             if (read < 0) {
                 throw new BadFileException(path, "is too short");
             }
             at += read;
         }
-        return bytes;
     }
 
     private int readSome(ByteBuffer target, long offset) throws IOException {

@@ -103,7 +103,8 @@ final class RunFile {
                     throw new InterruptedIOException("the history is closing");
                 }
                 int count = (int) Math.min(STEP_BYTES, part.byteSize() - at);
-                checksum.update(file.read(offset + at, step, count), 0, count);
+                file.read(offset + at, step, 0, count);
+                checksum.update(step, 0, count);
                 MemorySegment.copy(step, 0, part, ValueLayout.JAVA_BYTE, at, count);
             }
             offset += part.byteSize();

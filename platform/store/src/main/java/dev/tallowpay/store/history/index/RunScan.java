@@ -65,7 +65,10 @@ final class RunScan extends ItemCursor {
         }
         if (nextPage % STEP_PAGES == 0) {
             file.read(
-                    (long) nextPage * IndexPage.BYTES, read, Math.min(STEP_PAGES, pages - nextPage) * IndexPage.BYTES);
+                    (long) nextPage * IndexPage.BYTES,
+                    read,
+                    0,
+                    Math.min(STEP_PAGES, pages - nextPage) * IndexPage.BYTES);
         }
         ahead.open(read, nextPage % STEP_PAGES * IndexPage.BYTES, nextPage, file.path())
                 .next();

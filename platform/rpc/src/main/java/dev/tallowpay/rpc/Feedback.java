@@ -1,5 +1,7 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Clock;
+
 /** The pressure and the retry allowance that travel back up a chain of calls. */
 public final class Feedback {
     private boolean taken;
@@ -57,6 +59,11 @@ public final class Feedback {
     /** A moment by which the call had been sent to the last tier on its way. */
     public long landedBy(long now) {
         return timed ? lastSentAt : now;
+    }
+
+    /** The same, without a reading of the clock if it is not needed. */
+    public long landedBy(Clock clock) {
+        return timed ? lastSentAt : clock.nanos();
     }
 
     /** Whether this node has sent the call to another. It must then never start it again. */

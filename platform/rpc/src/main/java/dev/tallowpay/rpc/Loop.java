@@ -64,6 +64,11 @@ public interface Loop extends Clock, Executor {
         return 1;
     }
 
+    /** The part of {@link #pressure} that is the machine's; 0 if the loop does not watch that. */
+    default double machinePressure() {
+        return 0;
+    }
+
     /**
      * From now on, no sleep leaves {@link #previousPoll} older than this; zero lifts the limit. Unlike a timer, that costs
      * nothing while the loop turns anyway.

@@ -38,6 +38,7 @@ final class Pressure {
     private @Nullable CpuTimes previous;
     private long sampledAt;
     private double level;
+    private double ofMachine;
 
     Pressure(Source source, long now) {
         this.source = source;
@@ -46,6 +47,11 @@ final class Pressure {
 
     double level() {
         return level;
+    }
+
+    /** The same, however busy the loop itself is. */
+    double ofMachine() {
+        return ofMachine;
     }
 
     boolean due(long now) {
@@ -68,9 +74,12 @@ final class Pressure {
 
     private void update(CpuTimes last, CpuTimes now) {
         double elapsed = now.atNanos() - last.atNanos();
-        double reading = Math.max(
-                LOOP.at((now.wantedNanos() - last.wantedNanos()) / elapsed),
-                MACHINE.at(1 - (now.idleNanos() - last.idleNanos()) / elapsed));
-        level += (reading - level) * (reading > level ? RISE : FALL);
+        double machine = MACHINE.at(1 - (now.idleNanos() - last.idleNanos()) / elapsed);
+        level = towards(level, Math.max(LOOP.at((now.wantedNanos() - last.wantedNanos()) / elapsed), machine));
+        ofMachine = towards(ofMachine, machine);
+    }
+
+    private static double towards(double level, double reading) {
+        return level + (reading - level) * (reading > level ? RISE : FALL);
     }
 }

@@ -31,6 +31,7 @@ final class TurnLoop implements Loop {
     private long pollAgeLimitNanos;
     private long previousPoll = ElapsedClock.SHARED.nanos();
     private double pressure = 1;
+    private double machinePressure;
     private int callsInFlight;
     private final Suspensions suspensions = new Suspensions(this, InstantSource.system());
     private final Standstills standstills = new Standstills(this);
@@ -80,6 +81,7 @@ final class TurnLoop implements Loop {
             if (gauge != null && wrote && gauge.due(poll)) {
                 gauge.sample(nanos());
                 pressure = gauge.level();
+                machinePressure = gauge.ofMachine();
             }
             long pause = poll + gathering.nanos(callsInFlight, pressure) - nanos();
             if (events > 0 && wrote && pause > SHORTEST_PAUSE_NANOS) {
@@ -159,6 +161,11 @@ final class TurnLoop implements Loop {
     @Override
     public double pressure() {
         return pressure;
+    }
+
+    @Override
+    public double machinePressure() {
+        return machinePressure;
     }
 
     @Override

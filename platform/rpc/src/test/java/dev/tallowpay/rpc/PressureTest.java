@@ -27,6 +27,14 @@ class PressureTest {
     }
 
     @Test
+    void aBusyLoopAloneIsNoPressureOfTheMachine() {
+        after(10, 1, 0.1);
+        assertThat(pressure.ofMachine()).isZero();
+        after(10, 1, 1);
+        assertThat(pressure.ofMachine()).isGreaterThan(0.9);
+    }
+
+    @Test
     void onlyTheCpusThatTheNodeMayUseCount() {
         BitSet allowed = CpuTimes.allowedCpus(List.of("Cpus_allowed:\tb", "Cpus_allowed_list:\t0-1,3"));
         List<String> stat = List.of(

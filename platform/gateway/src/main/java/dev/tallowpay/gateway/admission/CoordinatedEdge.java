@@ -62,7 +62,7 @@ public final class CoordinatedEdge implements Edge {
         this.staleWork = new StaleWorkFilter(clock);
         this.store = settings.memory();
         this.epochNanos = settings.epochNanos();
-        this.way = new Forwarding.Way(node, new EdgeMetrics(node.metrics()), this::pumpSoon);
+        this.way = new Forwarding.Way(node, clock, new EdgeMetrics(node.metrics()), this::pumpSoon);
         this.broadcast = new Broadcast(node, random.nextInt());
         var refused = new RefusedKeys(REFUSALS_REMEMBERED, clock, this::tell);
         this.copy = new RefusalCopy(loop, broadcast, refused);

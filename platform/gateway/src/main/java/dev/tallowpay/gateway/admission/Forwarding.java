@@ -4,7 +4,6 @@ import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
-import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.admission.Job;
@@ -30,14 +29,14 @@ final class Forwarding implements Job {
      * @param onRefusal runs after a tier's refusal, which may have left the attempt waiting
      */
     record Way(
-            Clock clock,
+            StillClock clock,
             Service pricing,
             CreditWait credits,
             WorkObserver observer,
             EdgeMetrics metrics,
             Runnable onRefusal) {
-        Way(Node node, EdgeMetrics metrics, Runnable onRefusal) {
-            this(node.loop(), node.dependency(Tier.PRICING), new CreditWait(node), node.observer(), metrics, onRefusal);
+        Way(Node node, StillClock clock, EdgeMetrics metrics, Runnable onRefusal) {
+            this(clock, node.dependency(Tier.PRICING), new CreditWait(node), node.observer(), metrics, onRefusal);
         }
     }
 
@@ -144,7 +143,7 @@ final class Forwarding implements Job {
             Feedback feedback = context.feedback();
             send.allowed(feedback.retryShare(), reply instanceof Reply.Answer);
             switch (reply) {
-                case Reply.Answer answer -> answered(answer, feedback.landedBy(way.clock.nanos()));
+                case Reply.Answer answer -> answered(answer, feedback.landedBy(way.clock));
                 case Reply.Unknown _ -> end(new Verdict(reply, send.unknown()));
                 case Reply.Refused(Cause cause) -> {
                     send.refused(reasonOf(cause), feedback.wasSentOn());

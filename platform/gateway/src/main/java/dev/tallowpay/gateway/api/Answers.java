@@ -11,6 +11,8 @@ import dev.tallowpay.gateway.json.JsonWriter;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Decline;
 import io.netty.util.AsciiString;
 import java.lang.System.Logger.Level;
@@ -100,6 +102,10 @@ final class Answers {
 
     private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, Effect effect) {
         try {
+            Outbound receipt = receiptIn(answer, effect);
+            if (receipt != null) {
+                return receipt;
+            }
             Response response = answer.as(Response.parser());
             if (response.hasRejection()) {
                 return rejected(response.getRejection(), verdict, effect);
@@ -117,6 +123,25 @@ final class Answers {
             LOG.log(Level.ERROR, "could not understand an answer from the pricing tier", e);
             return hinted(unknown(Problem.UNAVAILABLE, effect), SETTLEMENT_NANOS, null);
         }
+    }
+
+    /** Null if it is another answer. Every writer puts the fields of a {@link Response} in the order of their numbers. */
+    private @Nullable Outbound receiptIn(Reply.Answer answer, Effect effect) {
+        boolean replayed = false;
+        Span requestId = Span.EMPTY;
+        for (var field = new FieldReader(Span.of(answer.body())); field.next(); ) {
+            switch (field.number()) {
+                case Response.REPLAYED_FIELD_NUMBER -> replayed = field.integer() != 0;
+                case Response.REQUEST_ID_FIELD_NUMBER -> requestId = field.span();
+                case Response.RECEIPT_FIELD_NUMBER -> {
+                    return new Outbound(201, JSON, Results.receipt(writer, field.span(), requestId))
+                            .with(Header.OUTCOME, effect.writes() ? APPLIED : null)
+                            .with(Header.REPLAYED, replayed ? "true" : null);
+                }
+                default -> {}
+            }
+        }
+        return null;
     }
 
     private Outbound declined(Response response) {
@@ -145,7 +170,7 @@ final class Answers {
             if (problem == Problem.OUT_OF_STOCK) {
                 json.member("sku", decline.getSku());
             }
-            Results.requestId(json, response);
+            Results.requestId(json, response.getRequestId());
         });
     }
 

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Receipt;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.json.JsonWriter;
 import dev.tallowpay.gateway.oidc.AccountIds;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.api.v4.Cart;
 import java.math.BigInteger;
@@ -22,7 +25,7 @@ final class Results {
 
     static int status(Response response) {
         return switch (response.getResultCase()) {
-            case RECEIPT, REFUNDED, TOPPED_UP, PAID_OUT, CAPTURED, VOIDED -> 201;
+            case REFUNDED, TOPPED_UP, PAID_OUT, CAPTURED, VOIDED -> 201;
             default -> 200;
         };
     }
@@ -46,10 +49,6 @@ final class Results {
                 cartLine(json, line.getMerchant(), line.getSku()).member("added", line.getQuantity());
             }
             case CART -> cart(json, response.getCart());
-            case RECEIPT -> {
-                json.member("order_id", response.getReceipt().getOrderId());
-                json.member("total", response.getReceipt().getTotal());
-            }
             case REFUNDED -> {
                 json.member("order_id", response.getRefunded().getOrderId());
                 json.member("amount", response.getRefunded().getAmount());
@@ -82,16 +81,28 @@ final class Results {
             case ORDERS -> new Pages(json, caller).orders(response.getOrders());
             case EVENTS -> new Pages(json, caller).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);
-            case DECLINE, REJECTION, CREDIT_ARRIVED, WATCHED, RESULT_NOT_SET ->
-                throw new IllegalArgumentException(response.getResultCase() + " is no success");
+            case RECEIPT, DECLINE, REJECTION, CREDIT_ARRIVED, WATCHED, RESULT_NOT_SET ->
+                throw new IllegalArgumentException(response.getResultCase() + " is not worded here");
         }
-        requestId(json, response);
+        requestId(json, response.getRequestId());
         return json.finish();
     }
 
-    static void requestId(JsonWriter json, Response response) {
-        if (!response.getRequestId().isEmpty()) {
-            json.member("request_id", response.getRequestId());
+    /** Most answers are a {@link Receipt}, so it is read where it lies. */
+    static byte[] receipt(JsonWriter json, Span receipt, Span requestId) {
+        json.begin()
+                .member(
+                        "order_id",
+                        FieldReader.spanOf(receipt, Receipt.ORDER_ID_FIELD_NUMBER)
+                                .text())
+                .member("total", FieldReader.integerOf(receipt, Receipt.TOTAL_FIELD_NUMBER));
+        requestId(json, requestId.text());
+        return json.finish();
+    }
+
+    static void requestId(JsonWriter json, String requestId) {
+        if (!requestId.isEmpty()) {
+            json.member("request_id", requestId);
         }
     }
 

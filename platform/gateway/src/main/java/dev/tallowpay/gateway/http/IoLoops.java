@@ -60,7 +60,7 @@ final class IoLoops {
     IoLoops(Loop node, IoThreads threads, boolean tls, BiFunction<Loop, Integer, IoLoop> factory) {
         this.threads = threads;
         this.factory = factory;
-        this.spreading = new Spreading(threads, IoLoops::allowedCores);
+        this.spreading = new Spreading(threads, IoLoops::allowedCores, node::machinePressure);
         this.home = factory.apply(node, 1);
         all.add(home);
         this.handshakes = tls ? start(node, 0, HANDSHAKES_SHARE) : null;

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -11,13 +12,18 @@ final class Spreading {
     /** A loop that is behind and gets less than this is starved, and would only lose by more threads. */
     private static final double STARVED_BELOW = 0.5;
 
+    /** Helpers make a request half as dear again. On a machine so full, the tiers would lose more than the gateway gains. */
+    private static final double FULL_MACHINE_FROM = 0.5;
+
     private final IoThreads threads;
     private final IntSupplier allowedCores;
+    private final DoubleSupplier machinePressure;
     private boolean spread;
     private boolean shedBefore;
     private int easyPeriods;
 
-    Spreading(IoThreads threads, IntSupplier allowedCores) {
+    Spreading(IoThreads threads, IntSupplier allowedCores, DoubleSupplier machinePressure) {
+        this.machinePressure = machinePressure;
         this.threads = threads;
         this.allowedCores = allowedCores;
     }
@@ -27,7 +33,9 @@ final class Spreading {
         boolean behind = shed && shedBefore && load > STARVED_BELOW;
         shedBefore = shed;
         easyPeriods = spread && !behind && load < threads.gatherBelow() ? easyPeriods + 1 : 0;
-        boolean needed = spread ? easyPeriods < threads.gatherAfter() : behind || load > threads.spreadAbove();
+        boolean needed = spread
+                ? easyPeriods < threads.gatherAfter()
+                : behind || (load > threads.spreadAbove() && machinePressure.getAsDouble() < FULL_MACHINE_FROM);
         spread = needed && allowedCores.getAsInt() > 1;
         return spread;
     }

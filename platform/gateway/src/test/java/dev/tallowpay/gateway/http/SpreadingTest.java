@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class SpreadingTest {
     private int cores = 8;
-    private final Spreading spreading = new Spreading(IoThreads.DEFAULT, () -> cores);
+    private double machinePressure;
+    private final Spreading spreading = new Spreading(IoThreads.DEFAULT, () -> cores, () -> machinePressure);
 
     private long periodsSpread(int periods, double load, boolean shed) {
         return IntStream.range(0, periods)
@@ -28,6 +29,20 @@ class SpreadingTest {
     void onABusyMachineTheyAreUsedForAsLongAsRequestsAreRefusedUnread() {
         assertThat(periodsSpread(100, 0.65, true)).isEqualTo(99);
         assertThat(periodsSpread(100, 0.9, true)).isEqualTo(100);
+    }
+
+    @Test
+    void onAFullMachineOnlyACrowdBringsThemIn() {
+        machinePressure = 1;
+        assertThat(periodsSpread(100, 0.95, false)).isZero();
+        assertThat(periodsSpread(100, 0.95, true)).isEqualTo(99);
+    }
+
+    @Test
+    void theyStayIfTheyFillTheMachineThemselves() {
+        assertThat(periodsSpread(1, 0.95, false)).isOne();
+        machinePressure = 1;
+        assertThat(periodsSpread(100, 3, false)).isEqualTo(100);
     }
 
     @Test

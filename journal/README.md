@@ -126,6 +126,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Format 5, and waiting for reserved units](format-5.md)
 - [The store's changes that need no format](store-quick-wins.md): one that was kept, and two that showed no gain.
 - [The flat store](flat-store.md): a design for format 7, which is not built.
+- [One record for every movement of money](flat-posting.md): a third off applying, and five wrong guesses.
 
 ## Operation
 

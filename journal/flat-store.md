@@ -1,6 +1,8 @@
 # The flat store: a design for format 7
 
-Nothing of this is built. Figures marked *prototype* come from an experiment inside the real store that served only plain checkouts and credits, on six busy cores. The others are arithmetic.
+**Format 7 is not built.** What needed no format is: [cells](account-cells.md), [one record for money](flat-posting.md) with today's bytes, and searches and seals in batches. The record in the log, notices of many, the new blocks and runs, and the marketplace's fields are still only this design.
+
+Figures marked *prototype* come from an experiment inside the real store that served only plain checkouts and credits, on six busy cores. The others are arithmetic.
 
 ## The problem
 

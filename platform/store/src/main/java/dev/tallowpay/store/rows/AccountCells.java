@@ -130,6 +130,8 @@ final class AccountCells implements Overlay, Cache {
         clean.add(cell);
         if (row.length > 0) {
             cells.set(cell, balance.amount(), balance.held(), balance.sequence());
+        } else {
+            cells.setExists(cell, false);
         }
         return cell;
     }

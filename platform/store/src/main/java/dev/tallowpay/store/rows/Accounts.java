@@ -136,11 +136,10 @@ public final class Accounts {
 
     private void store() {
         byte[] key = requireNonNull(owner, "no account is current");
-        if (!exists) {
-            rows.note(key);
-            exists = true;
-        }
         cell = carried == 0 ? inMemory.toChange(cell, key, hash) : NONE;
+        if (!exists) {
+            create(key);
+        }
         if (cell == NONE) {
             storeAsRow(key);
             return;
@@ -148,6 +147,14 @@ public final class Accounts {
         cells.set(cell, amount, held, sequence);
         if (table.isWatched()) {
             table.tellWatcher(key, balance().toRow(writer));
+        }
+    }
+
+    private void create(byte[] key) {
+        rows.note(key);
+        exists = true;
+        if (cell != NONE) {
+            cells.setExists(cell, true);
         }
     }
 

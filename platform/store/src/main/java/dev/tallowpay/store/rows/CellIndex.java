@@ -5,6 +5,7 @@ import static dev.tallowpay.store.rows.Cells.NONE;
 import java.lang.foreign.Arena;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds an account's first cell by the hash of its key. It is probed in a line, and is at most two thirds full. An entry
@@ -32,18 +33,12 @@ final class CellIndex {
     }
 
     int find(byte[] owner, long hash) {
-        for (int place = candidate(home(hash), hash); place >= 0; place = candidate(place + 1, hash)) {
-            if (cells.isOf(cellAt(place), owner)) {
-                return cellAt(place);
-            }
-        }
-        return NONE;
+        return find(hash, owner);
     }
 
     /** The first cell that may be for this hash. Any thread may ask, but is told only a hint. */
     int guess(long hash) {
-        int place = candidate(home(hash), hash);
-        return place < 0 ? NONE : cellAt(place);
+        return find(hash, null);
     }
 
     /** For any thread: one read, and no branch that depends on it, so that many can overlap. */
@@ -78,29 +73,29 @@ final class CellIndex {
         entries.put(gap, 0);
     }
 
-    private int candidate(int from, long hash) {
-        for (int place = from, end = home(hash) + MOST_PROBES; place < end; place++) {
+    private int find(long hash, byte @Nullable [] owner) {
+        for (int place = home(hash), end = place + MOST_PROBES; place < end; place++) {
             long entry = entries.get(place);
             if (entry == 0) {
                 break;
             }
-            if ((entry ^ hash) >>> Integer.SIZE == 0) {
-                return place;
+            if ((entry ^ hash) >>> Integer.SIZE == 0 && (owner == null || cells.isOf(cellOf(entry), owner))) {
+                return cellOf(entry);
             }
         }
-        return -1;
+        return NONE;
     }
 
     private int placeOf(long hash, int cell) {
         int place = home(hash);
-        while (cellAt(place) != cell) {
+        while (cellOf(entries.get(place)) != cell) {
             place++;
         }
         return place;
     }
 
-    private int cellAt(int place) {
-        return (int) entries.get(place) - 1;
+    private static int cellOf(long entry) {
+        return (int) entry - 1;
     }
 
     private static long entry(long hash, int cell) {

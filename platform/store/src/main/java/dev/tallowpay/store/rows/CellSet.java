@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** Numbers of cells. Unlike a {@link java.util.BitSet}, it knows its size, and never searches as a number is removed. */
 final class CellSet {
+    private static final int WORD_BITS = Integer.numberOfTrailingZeros(Long.SIZE);
+
     private final long[] words;
     private int size;
 
@@ -19,18 +21,18 @@ final class CellSet {
     }
 
     boolean has(int cell) {
-        return (words[cell / Long.SIZE] & (1L << cell)) != 0;
+        return (words[cell >>> WORD_BITS] & (1L << cell)) != 0;
     }
 
     /** One that it lacks. */
     void add(int cell) {
-        words[cell / Long.SIZE] |= 1L << cell;
+        words[cell >>> WORD_BITS] |= 1L << cell;
         size++;
     }
 
     /** One that it has. */
     void remove(int cell) {
-        words[cell / Long.SIZE] &= ~(1L << cell);
+        words[cell >>> WORD_BITS] &= ~(1L << cell);
         size--;
     }
 

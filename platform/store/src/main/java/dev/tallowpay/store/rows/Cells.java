@@ -13,7 +13,7 @@ import java.nio.charset.StandardCharsets;
  *
  * <pre>
  * first   = amount:8 held:8 sequence:8 slot:2 flags:1 length:1 name:36
- * further = name:64
+ * further = unused:8 name:56
  * </pre>
  *
  * A shopper's name is kept without its role, so one with a UUID fits. Where the rest of a name does not fit, the last
@@ -22,9 +22,9 @@ import java.nio.charset.StandardCharsets;
 final class Cells {
     static final int NONE = -1;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final byte[] SHOPPER_ROLE = "shopper:".getBytes(StandardCharsets.US_ASCII);
-    private static final long SHOPPER_WORD = (long) WORD.get(SHOPPER_ROLE, 0);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle HALF = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long SHOPPER_WORD = (long) WORD.get("shopper:".getBytes(StandardCharsets.US_ASCII), 0);
 
     private static final int BYTES = 64;
     private static final int AMOUNT = 0;
@@ -34,13 +34,15 @@ final class Cells {
     /** The head of the owner's key, with the flags in place of its kind. */
     private static final int HEAD = 24;
 
-    private static final int FLAGS = HEAD + StorageKeys.KIND_AT;
     private static final int NAME = HEAD + StorageKeys.SUBJECT_AT;
-    private static final int LENGTH = NAME - 1;
     private static final int FURTHER = BYTES - Integer.BYTES;
 
-    private static final int SHOPPER = 1;
-    private static final int EXISTS = 2;
+    /** So that the last eight bytes up to a name's end lie in its cell. */
+    private static final int FURTHER_NAME = Long.BYTES;
+
+    private static final int SHOPPER = 1 << (StorageKeys.KIND_AT * Byte.SIZE);
+    private static final int MISSING = SHOPPER << 1;
+    private static final int FLAGS = SHOPPER | MISSING;
 
     /** A large cache takes its memory in whole huge pages. */
     private static final int LARGE_PAGE_BYTES = 8 << 20;
@@ -82,23 +84,24 @@ final class Cells {
         return key.length == StorageKeys.SUBJECT_AT + Byte.toUnsignedInt(key[StorageKeys.SUBJECT_AT - 1]);
     }
 
-    private static boolean isShopper(byte[] owner) {
-        return owner.length >= nameFrom(true) && (long) WORD.get(owner, StorageKeys.SUBJECT_AT) == SHOPPER_WORD;
+    private static int headOf(byte[] owner) {
+        boolean shopper =
+                owner.length >= nameFrom(SHOPPER) && (long) WORD.get(owner, StorageKeys.SUBJECT_AT) == SHOPPER_WORD;
+        return (int) HALF.get(owner, 0) | (shopper ? SHOPPER : 0);
     }
 
     static int neededFor(byte[] owner) {
-        int beyond = owner.length - nameFrom(isShopper(owner)) - (BYTES - NAME);
-        return beyond <= 0 ? 1 : 1 + Math.ceilDiv(beyond, FURTHER);
+        int beyond = owner.length - nameFrom(headOf(owner)) - (BYTES - NAME);
+        return beyond <= 0 ? 1 : 1 + Math.ceilDiv(beyond, FURTHER - FURTHER_NAME);
     }
 
-    /** Returns the first cell of an account that does not exist yet. There must be room. */
+    /** Returns the first cell of an account, whose numbers must then be set. There must be room. */
     int add(byte[] owner) {
-        boolean shopper = isShopper(owner);
         int first = take();
-        page(first).put(at(first) + HEAD, owner, 0, NAME - HEAD).put(at(first) + FLAGS, (byte) (shopper ? SHOPPER : 0));
+        page(first).putInt(at(first) + HEAD, headOf(owner));
         int cell = first;
-        int from = nameFrom(shopper);
-        for (int start = NAME; ; start = 0) {
+        int from = nameFrom(headOf(owner));
+        for (int start = NAME; ; start = FURTHER_NAME) {
             int count = fitting(start, owner.length - from);
             page(cell).put(at(cell) + start, owner, from, count);
             from += count;
@@ -112,19 +115,13 @@ final class Cells {
     }
 
     boolean isOf(int first, byte[] owner) {
-        ByteBuffer page = page(first);
-        int at = at(first);
-        boolean shopper = (page.get(at + FLAGS) & SHOPPER) != 0;
-        if (owner.length != keyLength(first)
-                || page.get(at + HEAD) != owner[0]
-                || page.get(at + HEAD + 1) != owner[1]
-                || page.get(at + LENGTH) != owner[LENGTH - HEAD]
-                || (shopper && !isShopper(owner))) {
+        int head = headOf(owner);
+        if ((head(first) & ~MISSING) != head || !canName(owner)) {
             return false;
         }
         int cell = first;
-        int from = nameFrom(shopper);
-        for (int start = NAME; ; start = 0) {
+        int from = nameFrom(head);
+        for (int start = NAME; ; start = FURTHER_NAME) {
             int until = from + fitting(start, owner.length - from);
             if (!matches(page(cell), at(cell) + start, owner, from, until)) {
                 return false;
@@ -137,27 +134,36 @@ final class Cells {
         }
     }
 
+    /** Each read of a page is checked, so it reads few and long. */
     private static boolean matches(ByteBuffer page, int at, byte[] owner, int from, int until) {
-        long differences = 0;
+        int shift = at - from;
         int i = from;
         for (; i + Long.BYTES <= until; i += Long.BYTES) {
-            differences |= page.getLong(at + i - from) ^ (long) WORD.get(owner, i);
+            if (page.getLong(i + shift) != (long) WORD.get(owner, i)) {
+                return false;
+            }
         }
-        for (; i < until; i++) {
-            differences |= page.get(at + i - from) ^ owner[i];
+        int last = until - Long.BYTES;
+        if (last >= 0 && i < until) {
+            return (page.getLong(last + shift) ^ (long) WORD.get(owner, last)) >>> ((i - last) * Byte.SIZE) == 0;
         }
-        return differences == 0;
+        while (i < until && page.get(i + shift) == owner[i]) {
+            i++;
+        }
+        return i == until;
     }
 
     /** The key of an account. */
     byte[] owner(int first) {
-        byte[] owner = new byte[keyLength(first)];
-        page(first).get(at(first) + HEAD, owner, 0, NAME - HEAD);
-        int from = nameFrom((owner[StorageKeys.KIND_AT] & SHOPPER) != 0);
-        owner[StorageKeys.KIND_AT] = 0;
-        System.arraycopy(SHOPPER_ROLE, 0, owner, StorageKeys.SUBJECT_AT, from - StorageKeys.SUBJECT_AT);
+        int head = head(first);
+        byte[] owner = new byte[StorageKeys.SUBJECT_AT + (head >>> (Integer.SIZE - Byte.SIZE))];
+        HALF.set(owner, 0, head & ~FLAGS);
+        if ((head & SHOPPER) != 0) {
+            WORD.set(owner, StorageKeys.SUBJECT_AT, SHOPPER_WORD);
+        }
+        int from = nameFrom(head);
         int cell = first;
-        for (int start = NAME; ; start = 0) {
+        for (int start = NAME; ; start = FURTHER_NAME) {
             int count = fitting(start, owner.length - from);
             page(cell).get(at(cell) + start, owner, from, count);
             from += count;
@@ -170,7 +176,11 @@ final class Cells {
 
     /** False if the cell only says that there is no such account. */
     boolean exists(int cell) {
-        return (page(cell).get(at(cell) + FLAGS) & EXISTS) != 0;
+        return (head(cell) & MISSING) == 0;
+    }
+
+    void setExists(int cell, boolean exists) {
+        page(cell).putInt(at(cell) + HEAD, (head(cell) & ~MISSING) | (exists ? 0 : MISSING));
     }
 
     long amount(int cell) {
@@ -188,10 +198,7 @@ final class Cells {
     void set(int cell, long amount, long held, long sequence) {
         ByteBuffer page = page(cell);
         int at = at(cell);
-        page.putLong(at + AMOUNT, amount)
-                .putLong(at + HELD, held)
-                .putLong(at + SEQUENCE, sequence)
-                .put(at + FLAGS, (byte) (page.get(at + FLAGS) | EXISTS));
+        page.putLong(at + AMOUNT, amount).putLong(at + HELD, held).putLong(at + SEQUENCE, sequence);
     }
 
     /** Adds all of an account's cells to a set. */
@@ -219,7 +226,7 @@ final class Cells {
         }
         if (at(everUsed) == 0) {
             pages[everUsed >>> pageBits] =
-                    memory.allocate(BYTES << pageBits, BYTES).asByteBuffer().order(ByteOrder.nativeOrder());
+                    memory.allocate(BYTES << pageBits, BYTES).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         }
         return everUsed++;
     }
@@ -229,12 +236,13 @@ final class Cells {
         return left <= BYTES - start ? left : FURTHER - start;
     }
 
-    private static int nameFrom(boolean shopper) {
-        return StorageKeys.SUBJECT_AT + (shopper ? SHOPPER_ROLE.length : 0);
+    /** Where in a key the bytes begin that are kept as its name. */
+    private static int nameFrom(int head) {
+        return StorageKeys.SUBJECT_AT + ((head & SHOPPER) == 0 ? 0 : Long.BYTES);
     }
 
-    private int keyLength(int first) {
-        return StorageKeys.SUBJECT_AT + Byte.toUnsignedInt(page(first).get(at(first) + LENGTH));
+    private int head(int first) {
+        return page(first).getInt(at(first) + HEAD);
     }
 
     private int further(int cell) {

@@ -191,18 +191,17 @@ public final class WriteBuffer {
 
     /** The latest write of each key in a bucket, in the order of the keys. */
     List<Write> sorted(int bucket) {
-        List<Write> writes = new ArrayList<>();
-        visit(bucket, writes::add);
-        // The sort is stable, so the latest of a key's writes comes last.
-        writes.sort((one, other) -> Arrays.compareUnsigned(one.key(), other.key()));
-        int kept = 0;
-        for (int i = 0; i < writes.size(); i++) {
-            if (i + 1 == writes.size()
-                    || !Arrays.equals(writes.get(i).key(), writes.get(i + 1).key())) {
-                writes.set(kept++, writes.get(i));
+        List<Write> all = new ArrayList<>();
+        visit(bucket, all::add);
+        Write[] writes = all.toArray(new Write[0]);
+        KeyOrder.sort(writes);
+        all.clear();
+        for (int i = 0; i < writes.length; i++) {
+            if (i + 1 == writes.length || !Arrays.equals(writes[i].key(), writes[i + 1].key())) {
+                all.add(writes[i]);
             }
         }
-        return writes.subList(0, kept);
+        return all;
     }
 
     /** Of two writes of one key, the older comes first. */

@@ -52,7 +52,6 @@ public final class RecentHistory {
     /** Those that a flush may be reading. */
     private List<Segment> saving = List.of();
 
-    private long unsavedSealedBytes;
     private volatile long neededFrom;
 
     public RecentHistory(Path folder, History history, GroupRecord.Builder group, Arena memory) throws IOException {
@@ -131,7 +130,6 @@ public final class RecentHistory {
     public long seal() {
         Segment full = open();
         history.seal(group.getOpenSegment(), group.getOpenSinceMs(), full::ownersOf);
-        unsavedSealedBytes += full.messageBytes();
         files.forget();
         segments.addFirst(emptySegment());
         group.setOpenSegment(group.getOpenSegment() + 1);
@@ -178,21 +176,15 @@ public final class RecentHistory {
         return bytes < 3L * SEGMENT_BYTES && history.hasRoom();
     }
 
-    /** Just after a seal the open segment is small, so a flush writes little twice. */
-    public boolean wantsFlush() {
-        return unsavedSealedBytes >= SEGMENT_BYTES && segments.size() == 1;
-    }
-
-    /** A restart would apply all that again. */
-    public boolean isFarAheadOfFlush() {
-        return unsavedSealedBytes >= 4L * SEGMENT_BYTES;
+    /** If not, a flush may have to save a sealed segment as well. */
+    public boolean hasOnlyTheOpenSegment() {
+        return segments.size() == 1;
     }
 
     /** Names the files of the segments that are still needed in the group's record. The last save must have been written. */
     public PartFiles.Save save() {
         saving = List.copyOf(from(neededFrom));
         PartFiles.Save save = files.save(saving);
-        unsavedSealedBytes = 0;
         group.clearOpenParts()
                 .addAllOpenParts(save.open())
                 .clearSealedParts()

@@ -1,17 +1,20 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.table.Database;
+import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flusher implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Flusher.class.getName());
-
-    /** Lets a quiet shard's log be cut too. */
-    private static final long FLUSH_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
-
-    /**
-     * Replicas fill their buffers in step. Flushing at random between this and full keeps them from all doing it at
-     * once.
-     */
-    private static final double LEAST_FULLNESS = 0.75;
 
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -51,24 +45,27 @@ final class Flusher implements AutoCloseable {
     private final Database database;
     private final Storage storage;
     private final int bufferBytes;
+    private final FlushSchedule schedule;
     private final Shard shard;
     private final Runnable endOtherReaders;
 
     private @Nullable Flush flush;
     private long durableIndex;
     private List<String> durableParts;
-    private long flushedNanos = System.nanoTime();
-    private double dueAtFullness;
+
+    /** Ends the pause before a flush. */
+    private CountDownLatch hurry = new CountDownLatch(0);
+
     private long reopenedNanos = System.nanoTime() - REOPEN_EVERY_NANOS;
     private boolean failing;
 
     /** @param endOtherReaders returns once no other thread reads the database */
-    Flusher(Database database, int bufferBytes, Shard shard, Runnable endOtherReaders) {
+    Flusher(Database database, MemoryBudget budget, Shard shard, Runnable endOtherReaders) {
         this.endOtherReaders = endOtherReaders;
         this.database = database;
         this.storage = shard.storage();
-        this.bufferBytes = bufferBytes;
-        this.dueAtFullness = drawFullness();
+        this.bufferBytes = budget.bufferBytes();
+        this.schedule = new FlushSchedule(budget.replayBytes(), new SplittableRandom(), System.nanoTime());
         this.shard = shard;
         this.durableParts = Stream.concat(
                         storage.record().getOpenPartsList().stream(), storage.record().getSealedPartsList().stream())
@@ -92,8 +89,16 @@ final class Flusher implements AutoCloseable {
 
     /** False once the second buffer is full as well. */
     boolean hasRoom() {
-        return (flush == null || (fullness() < 1 && !storage.recent().isFarAheadOfFlush()))
+        return (flush == null || !schedule.isFarAhead(fullness()))
                 && storage.recent().hasRoom();
+    }
+
+    /** Call it after each entry, in place of {@link #poll}. */
+    void applied(LogEntry entry) {
+        for (byte[] command : entry.commands()) {
+            schedule.applied(command.length);
+        }
+        poll();
     }
 
     /** Takes note of a flush that has ended, and starts one that is due. Call it between entries. */
@@ -108,25 +113,28 @@ final class Flusher implements AutoCloseable {
         if (flush == null) {
             reopenIfDue(now);
         }
-        if (flush == null
-                && durableIndex < shard.appliedIndex()
-                && (fullness() >= dueAtFullness
-                        || storage.recent().wantsFlush()
-                        || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
-            begin();
+        if (durableIndex < shard.appliedIndex()
+                && schedule.isDue(fullness(), storage.recent().hasOnlyTheOpenSegment(), now)) {
+            hurry.countDown();
+            if (flush == null) {
+                begin(Duration.ZERO);
+            }
         }
     }
 
     /**
      * Flushes now, and then has the flushing thread look at the disk, which holds exactly the last entry. Call it just
      * after that entry. It never waits, so it yields nothing if another flush is under way.
+     *
+     * @param byAll every replica does so after this entry, so each writes at a time of its own
      */
-    <T> Optional<CompletableFuture<T>> flushAndThen(Look<T> look) {
+    <T> Optional<CompletableFuture<T>> flushAndThen(boolean byAll, Look<T> look) {
         poll();
         if (flush == null) {
-            begin();
+            begin(byAll ? schedule.drawPause() : Duration.ZERO);
         }
         if (flush != null && flush.index() != shard.appliedIndex()) {
+            hurry.countDown();
             return Optional.empty();
         }
         CompletableFuture<Optional<IOException>> failure =
@@ -156,31 +164,38 @@ final class Flusher implements AutoCloseable {
             if (failure != null) {
                 throw new IOException("cannot flush: " + failure.getMessage(), failure);
             }
-            begin();
+            begin(Duration.ZERO);
         }
     }
 
     /** Waits for a flush under way, because the database must outlive it. */
     @Override
     public void close() {
+        hurry.countDown();
         thread.close();
     }
 
-    private void begin() {
-        flushedNanos = System.nanoTime();
-        dueAtFullness = drawFullness();
+    private void begin(Duration pause) {
+        schedule.began(System.nanoTime());
         if (durableIndex < shard.appliedIndex()) {
+            CountDownLatch ended = new CountDownLatch(1);
+            hurry = ended;
+            thread.execute(() -> rest(pause, ended));
             start(shard.beginFlush(), shard.appliedIndex());
+        }
+    }
+
+    private static void rest(Duration pause, CountDownLatch ended) {
+        try {
+            var _ = ended.await(pause.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
     /** 1 or more once what has gathered must be flushed. */
     private double fullness() {
         return storage.fullness(bufferBytes);
-    }
-
-    private static double drawFullness() {
-        return ThreadLocalRandom.current().nextDouble(LEAST_FULLNESS, 1);
     }
 
     private void start(Storage.Flush writes, long index) {
@@ -199,6 +214,7 @@ final class Flusher implements AutoCloseable {
 
     /** Returns the failure, or null after putting the flush behind us. */
     private @Nullable IOException await(Flush awaited) {
+        hurry.countDown();
         IOException failure = awaited.failure().join().orElse(null);
         if (failure == null) {
             storage.endFlush(awaited.writes());

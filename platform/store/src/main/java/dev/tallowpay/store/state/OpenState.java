@@ -39,7 +39,7 @@ record OpenState(Path folder, Database database, Arena memory, Shard shard, Flus
                     database,
                     memory,
                     shard,
-                    new Flusher(database, budget.bufferBytes(), shard, warmup::close),
+                    new Flusher(database, budget, shard, warmup::close),
                     warmup,
                     new Scans());
         } catch (IOException | StorageException e) {
@@ -69,7 +69,7 @@ record OpenState(Path folder, Database database, Arena memory, Shard shard, Flus
     }
 
     Optional<CompletableFuture<Path>> beginCheckpoint(Path target) {
-        return flusher.flushAndThen(() -> linkFlushed(target));
+        return flusher.flushAndThen(false, () -> linkFlushed(target));
     }
 
     /** Between two flushes. */

@@ -101,7 +101,7 @@ public final class RocksStateMachine implements StateMachine {
         }
 
         List<byte[]> answers = opened().shard().apply(entry, answer, opened().warmup()::poll);
-        opened().flusher().poll();
+        opened().flusher().applied(entry);
         return answers;
     }
 
@@ -130,7 +130,8 @@ public final class RocksStateMachine implements StateMachine {
         OpenState now = opened();
         Path checkpoint = folder.scans().resolve(Long.toString(appliedIndex()));
         now.flusher()
-                .flushAndThen(() -> ContentsScan.hold(id, now.database(), StateFiles.live(folder.root()), checkpoint))
+                .flushAndThen(
+                        true, () -> ContentsScan.hold(id, now.database(), StateFiles.live(folder.root()), checkpoint))
                 .ifPresentOrElse(now.scans()::begin, now.scans()::miss);
     }
 

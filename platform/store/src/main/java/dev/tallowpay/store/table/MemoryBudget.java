@@ -16,6 +16,11 @@ public record MemoryBudget(int bufferBytes, long cacheBytes, int keyFilterBytes,
     /** Room for 100 million keys. Their hashes have 32 bits, so beyond that more room helps little. */
     private static final int LARGEST_FILTER_BYTES = 128 * 1024 * 1024;
 
+    /** The most bytes of commands between two flushes. A replica with a small heap is likely to be a slow one. */
+    public long replayBytes() {
+        return 4L * bufferBytes;
+    }
+
     public static MemoryBudget forHeap(long heapBytes) {
         return new MemoryBudget(
                 (int) Math.min(heapBytes / 16, LARGEST_BUFFER_BYTES),

@@ -32,8 +32,8 @@ final class Merger implements AutoCloseable {
 
     private static final int FLUSHES_AVERAGED = 8;
 
-    /** Each replica draws its own, so that those of one machine or shard do not all merge at once. */
-    private final int width = ThreadLocalRandom.current().nextInt(7, 11);
+    /** Drawn anew after each merge begins, so that the replicas of one machine or shard do not keep in step. */
+    private int width = drawWidth();
 
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("merge").daemon().factory());
@@ -86,7 +86,12 @@ final class Merger implements AutoCloseable {
 
     private void start(List<SortedRun> due, List<SortedRun> all) {
         underWay.add(due);
+        width = drawWidth();
         threads.execute(() -> merge(due, SortedRun.levelFor(due, all)));
+    }
+
+    private static int drawWidth() {
+        return ThreadLocalRandom.current().nextInt(7, 11);
     }
 
     /**

@@ -35,17 +35,20 @@ public final class TimedCheckpoint {
 
     /** On the applying thread, before an entry of this time. Returns whether it is done with. */
     public boolean writeIfDue(long entryTimeMs, StateMachine state) {
-        if (entryTimeMs > timeMs && !index.isDone()) {
-            try {
-                index.complete(state.checkpoint(folder));
-            } catch (IOException e) {
-                index.completeExceptionally(e);
+        if (entryTimeMs <= timeMs || index.isDone()) {
+            return index.isDone();
+        }
+        var _ = state.checkpointSoon(folder).whenComplete((written, failure) -> {
+            if (failure == null) {
+                index.complete(written);
+            } else {
+                index.completeExceptionally(failure);
             }
             if (index.isCancelled()) {
                 discard();
             }
-        }
-        return index.isDone();
+        });
+        return true;
     }
 
     /** Returns the index of its last entry. */

@@ -310,7 +310,7 @@ final class Applier {
 
     /** Blocks until the state is in the folder, and returns the index that it holds. */
     long checkpoint(Path folder) throws IOException {
-        return thread.await(() -> whole().checkpoint(folder));
+        return ApplyThread.resultOf(ask(serving -> serving.checkpointSoon(folder)));
     }
 
     /** Blocks. There are none to check once the state is known to be damaged. */

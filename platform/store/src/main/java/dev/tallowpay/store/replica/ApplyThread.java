@@ -43,6 +43,11 @@ final class ApplyThread {
                 }
             }
         });
+        return resultOf(result);
+    }
+
+    /** Blocks. */
+    static <T> T resultOf(CompletableFuture<T> result) throws IOException {
         try {
             return result.get();
         } catch (ExecutionException e) {

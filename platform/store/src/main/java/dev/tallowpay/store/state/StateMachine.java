@@ -149,6 +149,19 @@ public interface StateMachine extends AutoCloseable {
     /** The same without waiting. It begins nothing while a flush is under way. */
     Optional<CompletableFuture<Path>> beginCheckpoint(Path folder);
 
+    /** The same for a state that is serving: it waits only if a flush is under way. It yields the applied index. */
+    default CompletableFuture<Long> checkpointSoon(Path folder) {
+        long index = appliedIndex();
+        try {
+            Optional<CompletableFuture<Path>> begun = beginCheckpoint(folder);
+            return begun.isPresent()
+                    ? begun.get().thenApply(_ -> index)
+                    : CompletableFuture.completedFuture(checkpoint(folder));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     /** The last entry that a checkpoint holds. */
     long indexOf(Path checkpoint) throws IOException;
 

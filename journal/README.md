@@ -114,6 +114,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Bulky answers](bulky-answers.md): bounding answers too.
 - [Format 4](format-4.md): sealed segments, holds and stock, and what a checkout costs.
 - [Sealed history in files](sealed-history.md): segments, their indexes and filters.
+- [Seals and merges in arrays](flat-seals.md): their cost, eight runs at once, and why seals are not paced.
 - [Named starts](named-starts.md): how the end of a doubt outlasts an election.
 - [Slots from the archive](slots-from-the-archive.md): where `accept-loss` finds what no node has.
 - [The archive](archive.md): old history in a folder or in S3.

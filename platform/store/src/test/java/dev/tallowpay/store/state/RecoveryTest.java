@@ -18,9 +18,11 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,30 @@ class RecoveryTest {
             assertThat(crashed.decide(lookUpKey("shopper:3000", "k"))).isEqualTo(Outcome.APPLIED);
             assertThat(crashed.references("merchant:all")).hasSize(3000);
             assertThat(crashed.decide(lookUpKey("shopper:3001", "k"))).isEqualTo(Outcome.OPEN);
+        }
+    }
+
+    /** A later one may meet the flush of the one before. */
+    @Test
+    void aCheckpointThatIsWrittenWhileApplyingGoesOnHoldsExactlyItsEntry() throws IOException {
+        List<CompletableFuture<Long>> indexes = new ArrayList<>();
+        try (Replica replica = open("live")) {
+            for (int entries : List.of(3000, 1, 200, 1)) {
+                credit(replica, entries);
+                Path copy = Files.createDirectory(root.resolve("copy" + indexes.size()));
+                indexes.add(replica.state().checkpointSoon(copy.resolve("db")));
+            }
+            credit(replica, 100);
+        }
+
+        assertThat(indexes.stream().map(CompletableFuture::join)).containsExactly(3000L, 3001L, 3201L, 3202L);
+        for (int i = 0; i < indexes.size(); i++) {
+            try (Replica copy = open("copy" + i)) {
+                long index = indexes.get(i).join();
+                assertThat(copy.state().appliedIndex()).isEqualTo(index);
+                assertThat(copy.balance("merchant:all")).isEqualTo(index);
+                assertThat(copy.references("merchant:all")).hasSize((int) index);
+            }
         }
     }
 

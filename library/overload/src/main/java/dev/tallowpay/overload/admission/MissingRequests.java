@@ -106,11 +106,15 @@ final class MissingRequests {
         return now - calm.at < EXCUSED_NANOS;
     }
 
-    /** Such a silence has turned out to be the callers' own rest. What was missing before it still is. */
-    void excuse(long now) {
+    /**
+     * Such a silence has turned out to be the callers' own rest. What was missing before it still is.
+     *
+     * @param inAGap nothing arrives, so a cut that began now would be noticed late
+     */
+    void excuse(long now, boolean inAGap) {
         if (excusable(now)) {
             Calm before = calm;
-            excused = true;
+            excused = inAGap;
             clear(now);
             missing = before.missing;
             unseen = before.unseen;

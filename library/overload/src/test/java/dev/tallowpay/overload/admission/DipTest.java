@@ -147,6 +147,23 @@ class DipTest {
         assertThat(server.controller.status(1).ceiling()).isFalse();
     }
 
+    /** The writes are too light to show a fall by themselves, and some of them get through, so there is no gap. */
+    @ParameterizedTest
+    @CsvSource({"10000,true", "13000,false"})
+    void aDipOfLightWritesIsACutOnlyIfTheReadsFellAtTheSameTime(int writesFallAt, boolean cut) {
+        Consumer<Caller> poll = PLAIN.andThen(caller -> {
+            caller.kind = 1;
+            caller.keyed = false;
+        });
+        server.traffic(10_000, 0, 10_000, poll);
+        server.traffic(500, 10_000, 15_000, poll);
+        server.traffic(300, 0, writesFallAt, PLAIN);
+        server.traffic(60, writesFallAt, 15_000, PLAIN);
+        server.runUntil(15_000);
+
+        assertThat(server.controller.status(0).ceiling()).isEqualTo(cut);
+    }
+
     /** The surge may be the retries, or TCP's late copies, of callers who were cut off. */
     @ParameterizedTest
     @CsvSource({"true,10000,false", "false,10000,false", "false,10700,false", "false,10100,true"})

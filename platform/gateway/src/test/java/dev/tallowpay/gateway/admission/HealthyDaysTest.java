@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A healthy cluster loses no checkout that is truly dated, whatever the shape of the traffic, and keeps the bound.
@@ -33,18 +35,10 @@ class HealthyDaysTest {
         assertThat(play(Day.of(48)).broken()).as("this known issue seems cured").isEqualTo("behind ");
     }
 
-    @Test
-    void pollsOnATimerCostNoDatedCheckoutWherePaymentsGoOn() {
-        assertThat(play(Day.of(710194)).lostDatedCheckouts()).isZero();
-    }
-
-    /** Expected to fail: see journal/healthy-days.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
-    @Test
-    void pollsOnATimerStillCostLightPaymentsSomeDatedCheckouts() {
-        assertThat(play(Day.of(710123)).lostDatedCheckouts())
-                .as("this known issue seems cured")
-                .isPositive();
+    @ParameterizedTest
+    @ValueSource(longs = {710116, 710123, 710194})
+    void pollsOnATimerCostLightPaymentsNoDatedCheckout(long seed) {
+        assertThat(play(Day.of(seed)).lostDatedCheckouts()).isZero();
     }
 
     @Test

@@ -27,6 +27,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The 38 overload issues](overload-issues.md): what became of each, and the core's size.
 - [Requests say when they began](dated-requests.md)
 - [Healthy days](healthy-days.md): seeded traffic with no fault, and what it found.
+- [Feeds beside a sale](feeds-beside-a-sale.md): how reads that stop put a ceiling on payments.
 - [Regressions in admission](regressions-in-admission.md): five kinds of workload, on 9305d1e7 and since.
 - [A roll call told a dip from a cut](roll-call.md)
 

@@ -38,4 +38,4 @@ Each ran once, on the admission of 9894cb13. **The goal was no loss and no broke
 
 The three days are 710116, 710123 and 710194. Each has light payments, of under 120 a second, and fails differently or not at all without its polls on a timer. So another flow's rhythm can still put a ceiling on payments.
 Each also has some callers whose dates are not fresh.
-Once [a fall was timed by the smoothed rate](dated-requests.md#the-rhythm-of-other-flows), they lost 2, 24 and none.
+Once [a fall was timed by the smoothed rate](dated-requests.md#the-rhythm-of-other-flows), they lost 2, 24 and none. [Now](feeds-beside-a-sale.md) none does.

@@ -34,6 +34,15 @@ public record SealedOrder(List<Event> events) {
 
     /** The entry must be about this order. */
     public SealedOrder with(long sequence, Entry entry) {
+        return with(Event.newBuilder().setSequence(sequence).setEntry(entry).build());
+    }
+
+    public SealedOrder with(Event added) {
+        if (events.isEmpty()) {
+            return new SealedOrder(List.of(added));
+        }
+        long sequence = added.getSequence();
+        Entry entry = added.getEntry();
         List<Event> kept = new ArrayList<>();
         for (Event event : events) {
             boolean rivals = sumsUpRefunds(entry) && sumsUpRefunds(event.getEntry());
@@ -47,7 +56,7 @@ public record SealedOrder(List<Event> events) {
                 kept.add(event);
             }
         }
-        kept.add(Event.newBuilder().setSequence(sequence).setEntry(entry).build());
+        kept.add(added);
         kept.sort(Comparator.comparingLong(Event::getSequence));
         return new SealedOrder(kept);
     }
@@ -65,17 +74,20 @@ public record SealedOrder(List<Event> events) {
 
     /** Null without the sale. */
     public @Nullable OrderStatus status() {
-        long sales = sales().count();
+        int sales = 0;
+        OrderStatus latest = null;
+        for (Event event : events) {
+            Entry entry = event.getEntry();
+            sales += entry.getKind() == Entry.Kind.ORDER ? 1 : 0;
+            // A refund may reach the shopper before the capture that it follows.
+            if (entry.hasStatus() && (latest == null || entry.getStatus().getVersion() > latest.getVersion())) {
+                latest = entry.getStatus();
+            }
+        }
         if (sales == 0) {
             return null;
         }
-        // A refund may reach the shopper before the capture that it follows.
-        return events.stream()
-                .map(Event::getEntry)
-                .filter(entry -> sales == 1 && entry.hasStatus())
-                .map(Entry::getStatus)
-                .max(Comparator.comparingLong(OrderStatus::getVersion))
-                .orElseGet(this::sum);
+        return sales == 1 && latest != null ? latest : sum();
     }
 
     private Stream<Event> sales() {

@@ -74,16 +74,11 @@ record EventPages(Past past) {
         List<Event> sales = events.stream()
                 .filter(event -> event.getEntry().getKind() == Entry.Kind.ORDER)
                 .toList();
-        List<SealedOrder> orders = past.orders(
-                owner,
-                sales.stream()
-                        .map(sale -> requireNonNull(SealedOrder.orderOf(owner, sale.getEntry())))
-                        .toList());
-        List<Event> withStatus = new ArrayList<>();
+        List<SealedOrder> orders = past.ordersOf(owner, sales);
+        List<Event> withStatus = new ArrayList<>(sales.size());
         for (int i = 0; i < sales.size(); i++) {
             Event sale = sales.get(i);
-            OrderStatus status = requireNonNull(
-                    orders.get(i).with(sale.getSequence(), sale.getEntry()).status());
+            OrderStatus status = requireNonNull(orders.get(i).status());
             withStatus.add(sale.toBuilder()
                     .setEntry(sale.getEntry().toBuilder().setStatus(status))
                     .build());

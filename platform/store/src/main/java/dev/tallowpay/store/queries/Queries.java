@@ -145,8 +145,7 @@ public final class Queries {
                 findings.setKey(settled == null ? KeyStatus.getDefaultInstance() : statusOf(settled));
             }
             case ORDER -> {
-                SealedOrder order =
-                        parts.past.orders(party, List.of(query.getOrder())).getFirst();
+                SealedOrder order = parts.past.order(party, query.getOrder());
                 Event sale = order.sale();
                 if (sale == null) {
                     return Answers.rejected(Rejection.Reason.UNKNOWN_ORDER);

@@ -33,6 +33,10 @@ record Item(byte[] page, int at) {
         return OWNER_AT + items.getInt(at) + items.getInt(at + OWNER_BYTES_AT);
     }
 
+    static long sequenceAt(ByteBuffer items, int at) {
+        return items.getLong(at + SEQUENCE_AT);
+    }
+
     void write(byte[] owner, long sequence, byte[] keySerial, Span message) {
         INT.set(page, at, message.length());
         INT.set(page, at + OWNER_BYTES_AT, owner.length);

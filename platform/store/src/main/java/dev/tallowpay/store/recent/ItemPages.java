@@ -52,6 +52,11 @@ final class ItemPages {
         return new Item(copy, 0);
     }
 
+    /** Without a copy of the item. */
+    long sequenceAt(int address) {
+        return Item.sequenceAt(pages.get(address / PAGE_BYTES), address % PAGE_BYTES);
+    }
+
     private ByteBuffer emptyPage() {
         return spare.isEmpty()
                 ? memory.allocate(PAGE_BYTES).asByteBuffer()

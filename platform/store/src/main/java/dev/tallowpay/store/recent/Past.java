@@ -3,10 +3,10 @@ package dev.tallowpay.store.recent;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.EventDigests;
-import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
@@ -100,8 +100,35 @@ public final class Past {
 
     /** Adds the recent entries of an order to the sealed ones. */
     public SealedOrder order(Party party, OrderId order, SealedOrder sealed) {
+        return order(party, StorageKeys.owner(party), order, sealed, 0);
+    }
+
+    public SealedOrder order(Party party, OrderId order) {
+        return order(party, order, history.orders(party, List.of(order)).getFirst());
+    }
+
+    /** The order of each of these sales, which need not be read again. */
+    public List<SealedOrder> ordersOf(Party party, List<Event> sales) {
+        List<OrderId> ids = new ArrayList<>(sales.size());
+        for (Event sale : sales) {
+            ids.add(Objects.requireNonNull(SealedOrder.orderOf(party, sale.getEntry())));
+        }
+        List<SealedOrder> orders = new ArrayList<>(history.orders(party, ids));
+        byte[] owner = StorageKeys.owner(party);
+        for (int i = 0; i < ids.size(); i++) {
+            Event sale = sales.get(i);
+            orders.set(
+                    i,
+                    order(party, owner, ids.get(i), orders.get(i), sale.getSequence())
+                            .with(sale));
+        }
+        return orders;
+    }
+
+    private SealedOrder order(Party party, byte[] owner, OrderId order, SealedOrder sealed, long known) {
         SealedOrder whole = sealed;
-        for (Item item : withSerial(party, order.getSerial(), Names.shopper(order.getShopper()))) {
+        Span shopper = party.hasShopper() ? Span.EMPTY : Span.of(order.getShopper());
+        for (Item item : withSerial(owner, order.getSerial(), shopper, known)) {
             Entry entry = item.entry();
             if (Objects.equals(order, SealedOrder.orderOf(party, entry))) {
                 whole = whole.with(item.sequence(), entry);
@@ -110,15 +137,9 @@ public final class Past {
         return whole;
     }
 
-    public List<SealedOrder> orders(Party party, List<OrderId> orders) {
-        List<SealedOrder> sealed = history.orders(party, orders);
-        return IntStream.range(0, orders.size())
-                .mapToObj(i -> order(party, orders.get(i), sealed.get(i)))
-                .toList();
-    }
-
     public boolean hasCredit(Party party, CreditQuery credit) {
-        return withSerial(party, credit.getSerial(), credit.getPayer()).stream()
+        Span payer = party.hasShopper() ? Span.EMPTY : Parties.idOf(StorageKeys.owner(credit.getPayer()));
+        return withSerial(StorageKeys.owner(party), credit.getSerial(), payer, 0).stream()
                         .map(Item::entry)
                         .anyMatch(entry -> entry.getKind() == Entry.Kind.TOP_UP
                                 && entry.getCounterparty().equals(credit.getPayer()))
@@ -165,12 +186,11 @@ public final class Past {
         return null;
     }
 
-    private List<Item> withSerial(Party party, ByteString serial, Party counterparty) {
-        byte[] owner = StorageKeys.owner(party);
-        Span other = party.hasShopper() ? Span.EMPTY : Parties.idOf(StorageKeys.owner(counterparty));
-        List<Item> items = new ArrayList<>();
-        segmentsOf(owner)
-                .forEach(segment -> segment.withSerial(owner, Span.of(serial.toByteArray()), other, items::add));
+    private List<Item> withSerial(byte[] owner, ByteString serial, Span counterparty, long known) {
+        List<Item> items = new ArrayList<>(0);
+        for (Segment segment : segmentsOf(owner)) {
+            segment.withSerial(owner, Span.of(serial.toByteArray()), counterparty, known, items::add);
+        }
         return items;
     }
 

@@ -121,11 +121,13 @@ final class Segment {
      * Visits the owner's entries with this serial, but for refunds that a later one sums up. One may come twice.
      *
      * @param shopper the id of their counterparty, unless the owner is a shopper itself
+     * @param known the sequence of an entry to leave out, or 0
      */
-    void withSerial(byte[] owner, Span serial, Span shopper, Consumer<Item> visitor) {
+    void withSerial(byte[] owner, Span serial, Span shopper, long known, Consumer<Item> visitor) {
         IntPredicate visit = at -> {
-            if (isAbout(pages.at(at), owner, serial, shopper)) {
-                visitor.accept(pages.at(at));
+            Item item = pages.sequenceAt(at) == known ? null : pages.at(at);
+            if (item != null && isAbout(item, owner, serial, shopper)) {
+                visitor.accept(item);
             }
             return false;
         };
@@ -169,9 +171,13 @@ final class Segment {
     }
 
     private @Nullable Item find(AddressIndex among, byte[] owner, long hash, Predicate<Item> accepts) {
-        int address =
-                among.find(hash, at -> pages.at(at).owner().hasBytesOf(Span.of(owner)) && accepts.test(pages.at(at)));
-        return address == AddressIndex.NONE ? null : pages.at(address);
+        @Nullable Item[] tried = new Item[1];
+        int address = among.find(hash, at -> {
+            Item item = pages.at(at);
+            tried[0] = item;
+            return item.owner().hasBytesOf(Span.of(owner)) && accepts.test(item);
+        });
+        return address == AddressIndex.NONE ? null : tried[0];
     }
 
     private static boolean isRefundWithStatus(FlatEntry entry) {

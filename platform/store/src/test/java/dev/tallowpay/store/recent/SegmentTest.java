@@ -48,7 +48,7 @@ class SegmentTest {
                 List<Item> found = new ArrayList<>(List.of(
                         requireNonNull(segment.withKey(owner, serial(n))),
                         requireNonNull(segment.withSequence(owner, n))));
-                segment.withSerial(owner, Span.of(serial(n)), Span.EMPTY, found::add);
+                segment.withSerial(owner, Span.of(serial(n)), Span.EMPTY, 0, found::add);
                 assertThat(found).hasSizeGreaterThan(2).map(Item::entry).containsOnly(sale(shopper, n));
                 history.addEntries(sale(shopper, n));
             }

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.bytes.Words;
 import dev.tallowpay.gateway.http2.HeaderEncoder;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
@@ -94,17 +95,9 @@ public enum Header {
         return (name.length() & (SKETCHED - 1)) * SKETCHED + (name.array()[name.arrayOffset()] & (SKETCHED - 1));
     }
 
-    /** Much quicker than {@code equals}, which hashes first. */
+    /** Much quicker than {@code equals}, which hashes first. {@code known} must fill its array. */
     static boolean isExactly(AsciiString known, AsciiString name) {
-        int start = known.arrayOffset();
-        return name.length() == known.length()
-                && Arrays.equals(
-                        known.array(),
-                        start,
-                        start + known.length(),
-                        name.array(),
-                        name.arrayOffset(),
-                        name.arrayOffset() + name.length());
+        return name.length() == known.length() && Words.match(name.array(), name.arrayOffset(), known.array());
     }
 
     @Override

@@ -2,7 +2,7 @@ package dev.tallowpay.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.Arrays;
+import dev.tallowpay.gateway.bytes.Words;
 
 /**
  * Walks JSON (RFC 8259) in place, strictly, and makes no object but the strings that it is asked for. Setting up a
@@ -95,9 +95,7 @@ public final class JsonCursor {
         for (int i = 0; i < known.size(); i++) {
             byte[] quoted = known.quoted(i);
             int end = at + quoted.length;
-            if (end <= text.length
-                    && text[at + 1] == quoted[1]
-                    && Arrays.equals(text, at, end, quoted, 0, quoted.length)) {
+            if (end <= text.length && text[at + 1] == quoted[1] && Words.match(text, at, quoted)) {
                 at = end;
                 return known.get(i);
             }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * which the compilers can only lower. Timers and small turns can only add, so the least of many batches is taken.
  */
 class GatewayBytesTest {
-    private static final int MOST_ALLOCATED = 6_700;
+    private static final int MOST_ALLOCATED = 6_500;
     private static final int MOST_TO_PRICING = 121;
     private static final int MOST_TO_CALLER = 212;
 
@@ -47,7 +47,7 @@ class GatewayBytesTest {
                 Http2Wire wire = new Http2Wire(gateway.socket(), false)) {
             long loop = gateway.onLoop(() -> Thread.currentThread().threadId());
             Recording checkouts = new Recording(wire, BATCH * BATCHES, BATCH);
-            for (int batch = 0; batch < BATCHES; batch++) {
+            for (int served = 0, tries = 0; served < BATCHES && tries < 1_000 * BATCHES; tries++) {
                 long before = THREADS.getThreadAllocatedBytes(loop);
                 calls.reset();
                 toPricing.reset();
@@ -55,6 +55,7 @@ class GatewayBytesTest {
                 readAnswers(wire);
                 // A refusal would cost less.
                 if (calls.sum() == BATCH) {
+                    served++;
                     allocated = Math.min(allocated, (THREADS.getThreadAllocatedBytes(loop) - before) / BATCH);
                     answerBytes = Math.min(answerBytes, toCaller / BATCH);
                     assertThat(toPricing.sum() / BATCH).as("sent to pricing").isLessThanOrEqualTo(MOST_TO_PRICING);

@@ -61,6 +61,9 @@ That minute had too few flushes for merges to reach their steady cost.
 
 **The design's estimate was wrong:** 3 million records in 3 s needs the prototype's speed. A crash of every node at full load only just kept its promise of 15 s, so the limit is 128 MiB. The log keeps 256 MiB in any case, so it does not grow.
 
+Bytes alone bound nothing on a slow machine. In a drill on four overloaded cores, without the AOT cache, all six stores were killed at 8,000 requests a second. Goodput was back after 15.3 s, of which about 10 went to starting and 2.5 to applying.
+Since then a flush is also due once applying has taken 2 s. That drill was not run again.
+
 A replica flushes at 54 to 100% of the limit, drawn each time, and draws the width of each merge. A scan makes all flush after one entry, so each then waits up to 1.2 s before it writes.
 
 A larger flush would have stopped applying for longer at a backup's cut or a snapshot. Those now wait only if they meet a flush under way.

@@ -17,6 +17,9 @@ final class FlushSchedule {
 
     private static final long BUSY_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** A slow machine would need too long for the most bytes. A new process takes about a second more than this. */
+    private static final long MOST_APPLYING_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** With fewer bytes of commands, a flush costs next to nothing. */
     private static final long BUSY_BYTES = 8 << 20;
 
@@ -33,6 +36,7 @@ final class FlushSchedule {
     private final RandomGenerator random;
     private long beganNanos;
     private long bytes;
+    private long applyingNanos;
     private double share;
 
     /** @param mostBytes of commands between two flushes */
@@ -42,13 +46,15 @@ final class FlushSchedule {
         began(now);
     }
 
-    void applied(long commandBytes) {
+    void applied(long commandBytes, long tookNanos) {
         bytes += commandBytes;
+        applyingNanos += tookNanos;
     }
 
     void began(long now) {
         beganNanos = now;
         bytes = 0;
+        applyingNanos = 0;
         share = random.nextDouble(LEAST_SHARE, 1);
     }
 
@@ -56,6 +62,7 @@ final class FlushSchedule {
     boolean isDue(double fullness, boolean betweenSeals, long now) {
         return fullness >= share
                 || bytes >= share * mostBytes * (betweenSeals ? SHARE_BETWEEN_SEALS : 1)
+                || (bytes >= BUSY_BYTES && applyingNanos >= share * MOST_APPLYING_NANOS)
                 || now - beganNanos >= (bytes < BUSY_BYTES ? QUIET_NANOS : share * BUSY_NANOS);
     }
 

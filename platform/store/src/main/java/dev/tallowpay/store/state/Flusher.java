@@ -94,10 +94,12 @@ final class Flusher implements AutoCloseable {
     }
 
     /** Call it after each entry, in place of {@link #poll}. */
-    void applied(LogEntry entry) {
+    void applied(LogEntry entry, long tookNanos) {
+        long bytes = 0;
         for (byte[] command : entry.commands()) {
-            schedule.applied(command.length);
+            bytes += command.length;
         }
+        schedule.applied(bytes, tookNanos);
         poll();
     }
 

@@ -96,12 +96,13 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public List<byte[]> apply(LogEntry entry, boolean answer) {
+        long start = System.nanoTime();
         if (entry.logTimeMillis() > appliedTimeMillis()) {
-            appliedAtNanos = System.nanoTime();
+            appliedAtNanos = start;
         }
 
         List<byte[]> answers = opened().shard().apply(entry, answer, opened().warmup()::poll);
-        opened().flusher().applied(entry);
+        opened().flusher().applied(entry, System.nanoTime() - start);
         return answers;
     }
 

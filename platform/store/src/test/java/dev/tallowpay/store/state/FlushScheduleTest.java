@@ -39,25 +39,33 @@ class FlushScheduleTest {
     }
 
     @Test
+    void aSlowMachineFlushesOnceApplyingHasTakenTwoSeconds() {
+        schedule.applied(10 * MIB, 1_000 * MILLI);
+        assertThat(schedule.isDue(0, false, 0)).isFalse();
+        schedule.applied(10 * MIB, 1_000 * MILLI);
+        assertThat(schedule.isDue(0, false, 0)).isTrue();
+    }
+
+    @Test
     void memoryThatFillsForcesAFlush() {
         assertThat(millisBetweenFlushes(0, 0.01).getMax()).isBetween(90L, 100L);
     }
 
     @Test
     void applyingWaitsForASlowFlushOnlyAtALimit() {
-        schedule.applied(MOST_BYTES - 1);
+        schedule.applied(MOST_BYTES - 1, 0);
         assertThat(schedule.isFarAhead(0.99)).isFalse();
         assertThat(schedule.isFarAhead(1)).isTrue();
-        schedule.applied(1);
+        schedule.applied(1, 0);
         assertThat(schedule.isFarAhead(0)).isTrue();
     }
 
     @Test
     void onlyALargeFlushForAScanIsPutOff() {
-        schedule.applied(10_000);
+        schedule.applied(10_000, 0);
         assertThat(schedule.drawPause()).isLessThan(Duration.ofMillis(1));
 
-        schedule.applied(MOST_BYTES);
+        schedule.applied(MOST_BYTES, 0);
         LongSummaryStatistics millis = LongStream.generate(
                         () -> schedule.drawPause().toMillis())
                 .limit(100)
@@ -69,7 +77,7 @@ class FlushScheduleTest {
     private LongSummaryStatistics millisBetweenFlushes(long bytesPerMilli, double fullnessPerMilli) {
         LongSummaryStatistics gaps = new LongSummaryStatistics();
         for (long now = 1, last = 0; gaps.getCount() < 100; now++) {
-            schedule.applied(bytesPerMilli);
+            schedule.applied(bytesPerMilli, 0);
             if (schedule.isDue((double) (now - last) * fullnessPerMilli, false, now * MILLI)) {
                 schedule.began(now * MILLI);
                 gaps.accept(now - last);

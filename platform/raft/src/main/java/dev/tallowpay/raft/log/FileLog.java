@@ -32,6 +32,9 @@ public final class FileLog implements Storage, AutoCloseable {
 
     private static final int FRAME_BUFFER_BYTES = 128 << 10;
 
+    /** A buffer that has grown is used again, since a busy group's frames are all large. Those after a stall are larger still. */
+    private static final int KEPT_BUFFER_BYTES = 1 << 20;
+
     /** The newest segment that has something on the disk, and how much. */
     private record End(long segment, int bytes) {}
 
@@ -198,7 +201,7 @@ public final class FileLog implements Storage, AutoCloseable {
         LogFormat.sealFrame(sealed, segment.number(), offset);
         segment.grewBy(sealed.limit());
         frame = spare.clear();
-        spare = sealed.capacity() == FRAME_BUFFER_BYTES ? sealed : ByteBuffer.allocate(FRAME_BUFFER_BYTES);
+        spare = sealed.capacity() <= KEPT_BUFFER_BYTES ? sealed : ByteBuffer.allocate(FRAME_BUFFER_BYTES);
         writingThrough = last().index();
         End end = new End(segment.number(), segment.bytes());
         Runnable finish = () -> {

@@ -3,7 +3,6 @@ package dev.tallowpay.raft;
 import dev.tallowpay.raft.wire.Ancestry;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.raft.wire.Lineage;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -258,7 +257,10 @@ final class RaftLog {
 
     /** The best of the last few syncs, so that one slow sync is forgiven; or the age of one that hangs. */
     long syncDelayNanos() {
-        long usual = Arrays.stream(recentSyncNanos).min().orElseThrow();
+        long usual = Long.MAX_VALUE;
+        for (long took : recentSyncNanos) {
+            usual = Math.min(usual, took);
+        }
         return syncing ? Math.max(usual, nanos.getAsLong() - syncStartedAt) : usual;
     }
 }

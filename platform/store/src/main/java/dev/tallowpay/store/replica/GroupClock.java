@@ -1,14 +1,13 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.overload.Clock;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /**
  * The wall clock that a leader logs. A group's time never goes back, so one clock that is far ahead would expire every
@@ -54,13 +53,19 @@ final class GroupClock {
     private long agreedMillis() {
         long now = own.getAsLong();
         long steadyNow = steadyMillis();
-        LongStream others = voters.get().stream()
-                .map(offsets::get)
-                .filter(Objects::nonNull)
-                .mapToLong(offset -> steadyNow + offset);
-        long[] clocks = LongStream.concat(LongStream.of(now), others).sorted().toArray();
+        List<Integer> all = voters.get();
+        long[] clocks = new long[1 + all.size()];
+        int count = 0;
+        clocks[count++] = now;
+        for (Integer voter : all) {
+            Long offset = offsets.get(voter);
+            if (offset != null) {
+                clocks[count++] = steadyNow + offset;
+            }
+        }
+        Arrays.sort(clocks, 0, count);
         // Of two, the earlier: a time that is behind mends itself.
-        long median = clocks[(clocks.length - 1) / 2];
+        long median = clocks[(count - 1) / 2];
         return Math.abs(now - median) <= NEAR_MILLIS ? now : median;
     }
 

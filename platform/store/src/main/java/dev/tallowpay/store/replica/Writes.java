@@ -131,7 +131,9 @@ final class Writes {
     private void chargePassedOver() {
         long now = node.loop().nanos();
         long waited = now - lastProposedAt;
-        waiting.stream().limit(passedOver).forEach(write -> write.queued(waited));
+        if (passedOver > 0) {
+            waiting.stream().limit(passedOver).forEach(write -> write.queued(waited));
+        }
         lastProposedAt = now;
     }
 

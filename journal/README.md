@@ -127,6 +127,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A group with 150 million checkouts](large-store.md): its restart, rebuild and cold reads.
 - [Format 5, and waiting for reserved units](format-5.md)
 - [The store's changes that need no format](store-quick-wins.md): one that was kept, and two that showed no gain.
+- [The store's loop and log](store-loop.md): searches in batches, longer rounds, and a stall twice a second.
 - [Accounts in cells](account-cells.md): changed in place, and how rare a flush may be.
 - [The flat store](flat-store.md): a design for format 7, which is not built.
 - [One record for every movement of money](flat-posting.md): a third off applying, and five wrong guesses.

@@ -1,5 +1,6 @@
 package dev.tallowpay.node;
 
+import java.util.List;
 import dev.tallowpay.node.tracing.Tracing;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -63,6 +64,11 @@ final class CallsInFlight implements Policy {
     @Override
     public Service outbound(Node node, Tier to, Flow flow, int shard, Service wire) {
         return policy.outbound(node, to, flow, shard, wire);
+    }
+
+    @Override
+    public List<Stall> stalls() {
+        return policy.stalls();
     }
 
     @Override

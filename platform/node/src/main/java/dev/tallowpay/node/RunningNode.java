@@ -1,5 +1,6 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.rpc.Policy;
 import dev.tallowpay.control.node.ViewCache;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
@@ -141,7 +142,7 @@ final class RunningNode {
                                     rpc.metrics(),
                                     certificates,
                                     role::ready,
-                                    facts(rpc, role, views));
+                                    facts(rpc, role, views, watchTrouble(rpc, calls, tier)));
                             views.start(rpc, tier, health::ready);
                             return new RunningNode(rpc, role, health, calls, recollections, tracing);
                         },
@@ -167,10 +168,17 @@ final class RunningNode {
         return () -> role;
     }
 
-    private static Supplier<Map<String, Object>> facts(Node node, Role role, ViewFollower views) {
+    private static Shedding watchTrouble(Node node, Policy policy, TierCode tier) {
         var shedding =
                 new Shedding(node.self().tier(), node.metrics(), node.loop().nanos());
         node.loop().every(Shedding.PERIOD, () -> shedding.mark(node.loop().nanos()));
+        Logger logger = System.getLogger(TroubleLog.class.getName());
+        var log = new TroubleLog(shedding::totals, logger::log);
+        node.loop().every(TroubleLog.PERIOD, () -> log.look(node.loop().nanos(), policy.stalls(), tier.ceilings()));
+        return shedding;
+    }
+
+    private static Supplier<Map<String, Object>> facts(Node node, Role role, ViewFollower views, Shedding shedding) {
         return () -> {
             Map<String, Object> facts = new LinkedHashMap<>(new TreeMap<>(role.status()));
             facts.putAll(views.facts());

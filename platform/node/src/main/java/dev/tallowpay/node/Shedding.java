@@ -52,7 +52,7 @@ final class Shedding {
         return rates;
     }
 
-    private Map<String, Double> totals() {
+    Map<String, Double> totals() {
         Map<String, Double> totals = new TreeMap<>();
         for (MetricSnapshot metric : metrics.scrape(counters::contains)) {
             if (metric instanceof CounterSnapshot counter) {

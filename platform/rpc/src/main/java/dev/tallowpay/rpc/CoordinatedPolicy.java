@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import java.util.List;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Gate;
 import dev.tallowpay.overload.QueueDelayLimit;
@@ -43,6 +44,11 @@ public final class CoordinatedPolicy implements Policy {
         if (swamping != null) {
             swamping.dismissed();
         }
+    }
+
+    @Override
+    public List<Stall> stalls() {
+        return metrics == null ? List.of() : metrics.stalls();
     }
 
     /** Flows with one target are one class. */

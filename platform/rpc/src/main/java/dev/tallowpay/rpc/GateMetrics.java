@@ -1,11 +1,15 @@
 package dev.tallowpay.rpc;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.tallowpay.overload.Gate;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /** Shows the state of every route's gate. */
 final class GateMetrics {
     private final GaugeTable<Gate> gates;
+    private final Map<Gate, Policy.Stall> routes = new ConcurrentHashMap<>();
 
     GateMetrics(PrometheusRegistry registry) {
         gates = new GaugeTable<>(registry, "to", "flow", "shard");
@@ -17,5 +21,10 @@ final class GateMetrics {
 
     void watch(Tier to, Flow flow, int shard, Gate gate) {
         gates.watch(gate, to.label(), flow.label(), Integer.toString(shard));
+        routes.put(gate, new Policy.Stall(to, flow, shard));
+    }
+
+    List<Policy.Stall> stalls() {
+        return routes.entrySet().stream().filter(route -> route.getKey().stalled()).map(Map.Entry::getValue).toList();
     }
 }

@@ -1,5 +1,8 @@
 package dev.tallowpay.system;
 
+import java.util.UUID;
+import java.util.stream.Stream;
+import dev.tallowpay.cluster.remote.Consoles;
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** What an operator asks of a cluster in an incident, and the guards on what it does then. */
 class OnCallTest extends CommandTest {
+    private static final String TOP_UP = "{\"shopper\": \"ann\", \"amount\": 1}";
+
     @Test
     void aShardIsHaltedOnlyOnPurposeAndTheCheckThenFails() {
         Path d = dir.resolve("d");
@@ -55,6 +60,33 @@ class OnCallTest extends CommandTest {
             assertThat(Eventually.get("the metrics of " + daemon.name(), () -> AdminClient.get(daemon, "/metrics")))
                     .contains("tallowpay_build_info{version=\"" + version + "\"} 1");
         }
+    }
+
+    @Test
+    void theCallersOfAFrozenTierLogItsStall() {
+        try (TestCluster running = TestCluster.up(dir.resolve("d"), "tiny")) {
+            Cluster cluster = running.control();
+            Path gateway = cluster.logFile(running.gateway(0));
+            Path pricing = cluster.logFile(cluster.slot("pricing-0"));
+            long ledger = cluster.pid(cluster.slot("ledger-0")).orElseThrow();
+            running.write("operator:o", "POST /v1/top-ups", "first", TOP_UP);
+
+            Shell.run("kill", "-STOP", ledger).ok();
+            topUpUntilLogged(running, gateway, "a stall of payment calls to the pricing tier has begun");
+            topUpUntilLogged(running, pricing, "a stall of payment calls to the ledger tier has begun");
+            Shell.run("kill", "-CONT", ledger).ok();
+            topUpUntilLogged(running, gateway, "the stall of payment calls to the pricing tier has ended");
+            topUpUntilLogged(running, pricing, "the stall of payment calls to the ledger tier has ended");
+        }
+    }
+
+    private static void topUpUntilLogged(TestCluster running, Path log, String words) {
+        Eventually.until(log.getFileName() + " to say: " + words, () -> {
+            Consoles.each(
+                    Stream.generate(() -> UUID.randomUUID().toString()).limit(20).toList(),
+                    key -> running.attempt(running.gateway(0), "operator:" + key, "POST /v1/top-ups", key, TOP_UP));
+            return Shell.run("grep", "-qF", words, log).exitCode() == 0;
+        });
     }
 
     private static void awaitPassingCheck(Path d) {

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
+import java.util.Map;
+import java.util.EnumMap;
 import dev.tallowpay.gateway.admission.Broadcast.Topic;
 import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Deadline;
@@ -234,6 +236,15 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void reportTo(Health own) {
         health = own;
+    }
+
+    @Override
+    public Map<Flow, String> ceilings() {
+        Map<Flow, String> reasons = new EnumMap<>(Flow.class);
+        for (Flow flow : Flow.values()) {
+            controller.ceilingReason(flow.ordinal()).ifPresent(reason -> reasons.put(flow, reason));
+        }
+        return reasons;
     }
 
     @Override

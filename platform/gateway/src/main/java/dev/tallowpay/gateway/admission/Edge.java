@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import java.util.Map;
 import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Cause;
@@ -22,6 +23,11 @@ public interface Edge {
 
     /** An edge that exchanges reports with the other gateways passes them all through this. */
     default void reportTo(Health health) {}
+
+    /** The flows that are under a ceiling, and why. */
+    default Map<Flow, String> ceilings() {
+        return Map.of();
+    }
 
     /** Hears that the gateway is about to close its port for good. */
     default void leaving() {}

@@ -1,5 +1,7 @@
 package dev.tallowpay.node.tier;
 
+import java.util.Map;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.KeyRing;
@@ -65,6 +67,11 @@ public final class GatewayCode {
             @Override
             public Role role() {
                 return role;
+            }
+
+            @Override
+            public Map<Flow, String> ceilings() {
+                return edge.ceilings();
             }
 
             @Override

@@ -1,5 +1,7 @@
 package dev.tallowpay.node.tier;
 
+import java.util.Map;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.control.node.Replica;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.rpc.Role;
@@ -15,6 +17,11 @@ public interface TierCode {
 
     /** Once the view's roster is in force. */
     default void follow(ClusterState view) {}
+
+    /** The flows that are under a ceiling, and why. */
+    default Map<Flow, String> ceilings() {
+        return Map.of();
+    }
 
     default Optional<Replica> replica() {
         return Optional.empty();

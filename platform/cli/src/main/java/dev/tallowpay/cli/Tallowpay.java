@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
+            TopCommand.class,
             StartCommand.class,
             StopCommand.class,
             RestartCommand.class,

@@ -1,5 +1,7 @@
 package dev.tallowpay.cluster;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.gateway.auth.Access;
@@ -9,8 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Reads and checks a topology's {@code issuers} and {@code cors_origins}. docs/sign-in.md describes them. */
+/** Reads and checks a topology's {@code issuers}, {@code cors_origins} and {@code limits}. */
 final class AccessReader {
+    /** They must fit into the control group's copy of the topology. */
+    private static final int MOST_LIMITS = 500;
+
+    private static final int HIGHEST_LIMIT = 10_000_000;
+
     private AccessReader() {}
 
     static Access read(YamlMap root) {
@@ -18,7 +25,22 @@ final class AccessReader {
                 root.optional("issuers").map(AccessReader::issuers).orElse(List.of()),
                 root.optional("cors_origins").map(YamlValue::asList).orElse(List.of()).stream()
                         .map(AccessReader::origin)
-                        .toList());
+                        .toList(),
+                root.optional("limits").map(AccessReader::limits).orElse(Map.of()));
+    }
+
+    private static Map<String, Integer> limits(YamlValue value) {
+        Map<String, Integer> limits = new HashMap<>();
+        value.asEntries().forEach((subject, limit) -> {
+            Access.faultOf(subject).ifPresent(fault -> {
+                throw limit.error(fault);
+            });
+            limits.put(subject, limit.asInt(0, HIGHEST_LIMIT));
+        });
+        if (limits.size() > MOST_LIMITS) {
+            throw value.error("can name " + MOST_LIMITS + " callers at most");
+        }
+        return Map.copyOf(limits);
     }
 
     private static List<Issuer> issuers(YamlValue value) {

@@ -67,6 +67,7 @@ final class TopologyReader {
                 "gateway_certificate",
                 "issuers",
                 "cors_origins",
+                "limits",
                 "repair_after",
                 "restart",
                 "standbys",

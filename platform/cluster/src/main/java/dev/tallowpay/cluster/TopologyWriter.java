@@ -80,6 +80,9 @@ public final class TopologyWriter {
         if (!access.corsOrigins().isEmpty()) {
             root.put("cors_origins", access.corsOrigins());
         }
+        if (!access.limits().isEmpty()) {
+            root.put("limits", new TreeMap<>(access.limits()));
+        }
         return new Dump(DumpSettings.builder()
                         .setDefaultFlowStyle(FlowStyle.BLOCK)
                         .build())

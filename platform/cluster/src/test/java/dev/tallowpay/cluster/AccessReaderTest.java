@@ -1,5 +1,7 @@
 package dev.tallowpay.cluster;
 
+import java.util.Map;
+import dev.tallowpay.node.config.SharedSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +24,7 @@ class AccessReaderTest {
           - {issuer: "https://a.example/", jwks_url: "https://keys.example/k?p=1", audience: shop, role: shopper}
           - {issuer: "https://a.example/", jwks_url: "http://[::1]:81/k", audience: "007", role: operator, account_namespace: old}
         cors_origins: ["https://shop.example", "http://localhost:3000"]
+        limits: {"merchant:m1": 250, "operator:o": 0}
         """;
 
     @TempDir
@@ -35,6 +38,8 @@ class AccessReaderTest {
                 .extracting(Issuer::accountNamespace)
                 .containsExactly("https://a.example/", "old");
         assertThat(topology.access().corsOrigins()).hasSize(2);
+        assertThat(topology.access().limits()).isEqualTo(Map.of("merchant:m1", 250, "operator:o", 0));
+        assertThat(SharedSettings.of(topology.shared().toMap())).isEqualTo(topology.shared());
         assertThat(load(TopologyWriter.write(topology))).isEqualTo(topology);
     }
 
@@ -47,6 +52,8 @@ class AccessReaderTest {
         https://keys.example | https://keys.example:99999    | expected a URL
         role: shopper        | role: admin                   | one of shopper, merchant, operator
         audience: shop,      | ''                            | audience' is missing
+        merchant:m1          | m1                            | must be shopper:ID
+        ': 250'              | ': -1'                        | limits.merchant:m1
         007                  | shop                          | listed twice
         namespace: old       | namespace: "a\\nb"            | control characters
         https://shop.example | *                             | no wildcard

@@ -1,5 +1,8 @@
 package dev.tallowpay.gateway;
 
+import dev.tallowpay.gateway.callers.Quotas;
+import dev.tallowpay.gateway.callers.Traffic;
+import dev.tallowpay.rpc.Console;
 import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
@@ -32,6 +35,9 @@ public final class GatewayRole implements Role {
     private final Health health;
     private final HttpServer server;
     private final Cors cors;
+    private final Quotas quotas = new Quotas();
+    private final Traffic traffic = new Traffic();
+    private final Loop home;
     private final CurrentSignIn signIn;
     private final CompletableFuture<InetSocketAddress> bound = new CompletableFuture<>();
     private boolean draining;
@@ -41,7 +47,8 @@ public final class GatewayRole implements Role {
         this.waits = new EventWaits(node);
         this.health = new Health(node);
         edge.reportTo(health);
-        Loop home = node.loop();
+        this.home = node.loop();
+        edge.share(quotas);
         ApiMetrics metrics = new ApiMetrics(node.metrics());
         // It chooses only the call's queue and subset. The inner tiers find the slot, however old this is.
         var placement = new AtomicReference<>(Placement.of(node.roster().slots()));
@@ -55,6 +62,8 @@ public final class GatewayRole implements Role {
                     settings.tokenKeys(),
                     signIn.on(loop),
                     cors,
+                    quotas,
+                    traffic,
                     health::view,
                     placement::get,
                     link.waitingIn(waits),
@@ -92,6 +101,21 @@ public final class GatewayRole implements Role {
     public void admit(@Nullable SignIn providers, List<String> corsOrigins) {
         signIn.use(providers);
         cors.allow(corsOrigins);
+    }
+
+    /** Replaces the callers' limits, in requests a second. Call on the loop. */
+    public void limit(Map<String, Integer> limits) {
+        quotas.use(limits);
+    }
+
+    @Override
+    public Console console() {
+        return words -> {
+            long now = home.nanos();
+            return words.equals(List.of("top"))
+                    ? CompletableFuture.supplyAsync(() -> traffic.report(now), Thread.ofPlatform().name("top").daemon()::start)
+                    : Console.NONE.answer(words);
+        };
     }
 
     /** Where the gateway listens. It waits for the port to be bound, so do not call it on the loop before that. */

@@ -1,5 +1,11 @@
 package dev.tallowpay.system;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.UUID;
 import java.util.stream.Stream;
 import dev.tallowpay.cluster.remote.Consoles;
@@ -78,6 +84,51 @@ class OnCallTest extends CommandTest {
             topUpUntilLogged(running, gateway, "the stall of payment calls to the pricing tier has ended");
             topUpUntilLogged(running, pricing, "the stall of payment calls to the ledger tier has ended");
         }
+    }
+
+    @Test
+    void aCallerWhoFloodsIsNamedAndHeldToOneLimitOverAllGateways() throws IOException {
+        Path d = dir.resolve("d");
+        String sizes = "gateway: 2\npricing: 1\nledger: 1\nstore: 3\n";
+        Path topology = Files.writeString(dir.resolve("t.yaml"), sizes);
+        try (TestCluster running = TestCluster.up(d, topology.toString())) {
+            Files.writeString(topology, sizes + "limits: {'merchant:flood': 5, 'merchant:blocked': 0}");
+            tallowpay("apply", "--dir", d, "--topology", topology).ok();
+            long began = System.nanoTime();
+            var admitted = new AtomicInteger();
+            var flooding = new AtomicBoolean(true);
+            var flood = CompletableFuture.runAsync(() -> {
+                for (int request = 0; flooding.get(); request++) {
+                    if (read(running, request % 2, "merchant:flood").status() == 200) {
+                        admitted.incrementAndGet();
+                    }
+                    LockSupport.parkNanos(10_000_000);
+                }
+            }, Thread::startVirtualThread);
+            try {
+                Eventually.until("the flood to be served at its limit", () -> admitted.get() >= 60);
+                assertThat(running.read("merchant:other", "/v1/account").status()).isEqualTo(200);
+                assertThat(tallowpay("top", "--dir", d).ok())
+                        .containsPattern("BUSIEST CALLERS.*\nmerchant:flood ")
+                        .containsPattern("MOST REFUSED CALLERS.*\nmerchant:flood ")
+                        .containsPattern("SLOWEST SHARDS.*\n0, led by store-");
+            } finally {
+                flooding.set(false);
+                flood.join();
+            }
+            // Gateways that each allowed the whole limit would let in twice as many.
+            assertThat(admitted).hasValueLessThan((int) (1.4 * 5 * (2 + (System.nanoTime() - began) / 1e9)));
+
+            var blocked = running.attempt(running.gateway(1), "merchant:blocked", "PUT /v1/products/a", "k", "{\"price\": 1}");
+            assertThat(blocked.status()).isEqualTo(429);
+            assertThat(blocked.outcome()).isEqualTo("refused");
+            tallowpay("apply", "--dir", d, "--topology", Files.writeString(topology, sizes)).ok();
+            assertThat(running.read("merchant:blocked", "/v1/products/a").status()).isEqualTo(404);
+        }
+    }
+
+    private static TestCluster.Answer read(TestCluster running, int gateway, String subject) {
+        return running.attempt(running.gateway(gateway), subject, "GET /v1/account", "", "");
     }
 
     private static void topUpUntilLogged(TestCluster running, Path log, String words) {

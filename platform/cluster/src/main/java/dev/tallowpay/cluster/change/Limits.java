@@ -1,5 +1,10 @@
 package dev.tallowpay.cluster.change;
 
+import java.util.List;
+import java.time.Duration;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.cluster.layout.Daemon;
+import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
@@ -55,6 +60,9 @@ public final class Limits {
     static void checkRunning(Cluster cluster, Topology next, Response status) {
         Topology current = cluster.topology();
         checkData(cluster.view(), next);
+        if (!next.access().limits().isEmpty() && current.access().limits().isEmpty()) {
+            requireNoEarlierRelease(cluster, "limits");
+        }
         requireSame("tls", current.tls(), next.tls());
         requireSame("public_admin", current.publicAdmin(), next.publicAdmin());
         int basePort =
@@ -74,6 +82,19 @@ public final class Limits {
                 .ifPresent(name -> {
                     throw new InputException("no host '" + name + "' in the topology");
                 });
+    }
+
+    /** For a feature of gateways, agents and the control group that came with the releases which name their build. */
+    static void requireNoEarlierRelease(Cluster cluster, String feature) {
+        List<Daemon> readers = Stream.of(cluster.slots(Tier.GATEWAY), cluster.layout().agents(), cluster.layout().members())
+                .<Daemon>flatMap(List::stream)
+                .toList();
+        new Consoles(cluster).askAll(readers, Duration.ofSeconds(1), "status").forEach((daemon, facts) -> {
+            if (!facts.has("build")) {
+                throw new InputException("%s on %s runs a release without %s; upgrade every host first"
+                        .formatted(daemon.name(), daemon.host().name(), feature));
+            }
+        });
     }
 
     private static void checkAddress(Host host, Response status) {

@@ -27,7 +27,9 @@ final class Broadcast {
         REFUSALS,
         /** These two go from one gateway to another: see {@link RefusalCopy}. */
         PART_WANTED,
-        PART
+        PART,
+        /** What callers with a limit have been let in with. Releases that lack this topic cannot be given limits. */
+        QUOTAS
     }
 
     /** A message's first byte. One with another is ignored. Earlier releases used 0 to 7, and take this for a harmless notice. */
@@ -122,10 +124,10 @@ final class Broadcast {
             Topic topic = Topic.values()[items.get()];
             int length = items.getInt();
             items.position(items.position() + length);
-            boolean forAll = topic == Topic.REPORT || topic == Topic.REFUSALS;
+            boolean forAll = topic != Topic.PART_WANTED && topic != Topic.PART;
             if (forAll && origin == from.index() && !grid.singleRow()) {
                 onward.write(message, start, HEAD_BYTES + length);
-                if (topic == Topic.REFUSALS) {
+                if (topic != Topic.REPORT) {
                     flushSoon();
                 }
             }

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.gateway.callers.Quotas;
 import java.util.Map;
 import java.util.EnumMap;
 import dev.tallowpay.gateway.admission.Broadcast.Topic;
@@ -50,6 +51,7 @@ public final class CoordinatedEdge implements Edge {
     private final InputQueue input = new InputQueue();
     private final long epochNanos;
     private @Nullable Health health;
+    private Quotas quotas = new Quotas();
     private long reportedIn;
     private boolean pumpDue;
     private long ticks;
@@ -82,6 +84,7 @@ public final class CoordinatedEdge implements Edge {
             }
             controller.hear(report);
         });
+        broadcast.listen(Topic.QUOTAS, (_, admitted) -> quotas.hear(admitted, loop.nanos()));
         broadcast.listen(Topic.REFUSALS, (_, records) -> {
             clock.stopAt(loop.nanos());
             RefusalRecords.read(records, refused::learn);
@@ -108,6 +111,10 @@ public final class CoordinatedEdge implements Edge {
         if (!controller.idle() || period != reportedIn) {
             reportedIn = period;
             broadcast.publish(Topic.REPORT, remarked);
+        }
+        ByteBuffer admitted = quotas.news();
+        if (admitted.hasRemaining()) {
+            broadcast.publish(Topic.QUOTAS, admitted);
         }
         broadcast.flush();
         if (++ticks % TICKS_PER_SAVE == 0) {
@@ -236,6 +243,11 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void reportTo(Health own) {
         health = own;
+    }
+
+    @Override
+    public void share(Quotas own) {
+        quotas = own;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.gateway.callers.Quotas;
 import java.util.Map;
 import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Hint;
@@ -23,6 +24,9 @@ public interface Edge {
 
     /** An edge that exchanges reports with the other gateways passes them all through this. */
     default void reportTo(Health health) {}
+
+    /** An edge that hears from the other gateways keeps these in step with theirs. */
+    default void share(Quotas quotas) {}
 
     /** The flows that are under a ceiling, and why. */
     default Map<Flow, String> ceilings() {

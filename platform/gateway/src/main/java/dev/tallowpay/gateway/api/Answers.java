@@ -50,6 +50,8 @@ final class Answers {
     private final Map<Problem, byte[]> refusedBodies = new EnumMap<>(Problem.class);
     private final Map<Problem, byte[]> unknownBodies = new EnumMap<>(Problem.class);
 
+    private final byte[] limitedBody = problem(Problem.UNFAIR, "this caller is over the limit that the operator has set for it; this attempt did nothing", _ -> {}).body();
+
     Outbound to(BadRequest bad, Effect effect) {
         return faulted(bad.problem, bad.detail, effect, _ -> {});
     }
@@ -86,6 +88,14 @@ final class Answers {
     /** For an attempt that is refused unread. */
     Outbound unbooked(Problem problem, Effect effect, RandomGenerator random) {
         return hinted(refused(problem, effect), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
+    }
+
+    /** For a caller who is over its limit. Its requests that are refused together are told different times. */
+    Outbound limited(long waitNanos, Effect effect, RandomGenerator random) {
+        Outbound answer = effect == Effect.BROWSERS_WRITE
+                ? unknown(Problem.UNFAIR, effect)
+                : new Outbound(Problem.UNFAIR.status, PROBLEM_JSON, limitedBody).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
+        return hinted(answer, waitNanos + random.nextLong(UNREAD_HINT_NANOS), null);
     }
 
     /** For an attempt whose token could not be checked. */

@@ -1,5 +1,8 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.gateway.callers.Quotas;
+import dev.tallowpay.gateway.callers.Traffic;
+import dev.tallowpay.gateway.callers.Sampler;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.admission.Attempt;
@@ -56,6 +59,8 @@ public final class Api implements RequestHandler {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Authenticator tokens;
     private final Cors cors;
+    private final Quotas quotas;
+    private final Sampler sampler;
     private final Supplier<FleetView> fleet;
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
@@ -67,13 +72,15 @@ public final class Api implements RequestHandler {
 
     /** With only the cluster's own tokens, and no CORS. */
     public Api(TokenKeys keys, Supplier<Placement> placement, EdgeLink edge, Clock clock, ApiMetrics metrics) {
-        this(keys, () -> null, Cors.OFF, () -> FleetView.ALONE, placement, edge, clock, metrics);
+        this(keys, () -> null, Cors.OFF, new Quotas(), new Traffic(), () -> FleetView.ALONE, placement, edge, clock, metrics);
     }
 
     public Api(
             TokenKeys keys,
             Supplier<@Nullable ProviderTokens> providers,
             Cors cors,
+            Quotas quotas,
+            Traffic traffic,
             Supplier<FleetView> fleet,
             Supplier<Placement> placement,
             EdgeLink edge,
@@ -81,6 +88,8 @@ public final class Api implements RequestHandler {
             ApiMetrics metrics) {
         this.tokens = new Authenticator(keys, providers, clock);
         this.cors = cors;
+        this.quotas = quotas;
+        this.sampler = traffic.newSampler(random);
         this.fleet = fleet;
         this.edge = edge;
         this.clock = clock;
@@ -338,6 +347,12 @@ public final class Api implements RequestHandler {
                     exchange.tokenExpiresAtMillis = valid.expiresAtMillis();
                     long now = clock.nanos();
                     AttemptReader.Opened opened = attempts.open(request, target, valid, deadline, number, now);
+                    exchange.sample = sampler.offer(valid.subject(), opened.head().shard(), now);
+                    long overLimit = quotas.take(valid.subject(), now);
+                    if (overLimit > 0) {
+                        exchange.end(answers.limited(overLimit, exchange.effect, random));
+                        return;
+                    }
                     boolean beingShed = exchange.crowd != null && exchange.crowd.isBeingShed(now);
                     submit(beingShed ? opened.leavingSlotsToOthers() : opened, exchange);
                 }
@@ -386,6 +401,7 @@ public final class Api implements RequestHandler {
         String caller = "";
 
         Crowds.@Nullable Crowd crowd;
+        Sampler.@Nullable Sample sample;
         long tokenExpiresAtMillis;
         boolean stale;
         boolean tellsClock;
@@ -428,6 +444,9 @@ public final class Api implements RequestHandler {
         void awaitEvents(Attempt attempt, Verdict first, Deadline until) {
             long tookNanos = clock.nanos() - startedAt;
             edge.triage().heard(first);
+            if (sample != null) {
+                sample.answered(first.reply() instanceof Reply.Answer ? 200 : 503, tookNanos);
+            }
             edge.awaitEvents(attempt, first, until, last -> {
                 Outbound answer = word(last);
                 metrics.answered(route, answer.status(), tookNanos);
@@ -436,7 +455,11 @@ public final class Api implements RequestHandler {
         }
 
         void end(Outbound answer) {
-            metrics.answered(route, answer.status(), clock.nanos() - startedAt);
+            long tookNanos = clock.nanos() - startedAt;
+            metrics.answered(route, answer.status(), tookNanos);
+            if (sample != null) {
+                sample.answered(answer.status(), tookNanos);
+            }
             send(answer);
         }
 

@@ -1,5 +1,6 @@
 package dev.tallowpay.node.config;
 
+import java.util.stream.Collectors;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  * @param catchUp {@code paced} or {@code capacity}
  */
 public record SharedSettings(Access access, String catchUp, Optional<TracingSettings> tracing) {
+    private static final String LIMIT = "limit.";
+
     public static SharedSettings of(ClusterState view) {
         return of(view.getSpec().getNodeSettingsMap());
     }
@@ -37,8 +40,11 @@ public record SharedSettings(Access access, String catchUp, Optional<TracingSett
         List<String> origins = Stream.of(get.apply("cors_origins").split(" ", -1))
                 .filter(origin -> !origin.isEmpty())
                 .toList();
+        Map<String, Integer> limits = keys.keySet().stream()
+                .filter(key -> key.startsWith(LIMIT))
+                .collect(Collectors.toMap(key -> key.substring(LIMIT.length()), key -> Integer.valueOf(get.apply(key))));
         return new SharedSettings(
-                new Access(issuers, origins),
+                new Access(issuers, origins, limits),
                 keys.getOrDefault("catch_up", "paced"),
                 Optional.ofNullable(keys.get("tracing"))
                         .map(endpoint -> new TracingSettings(
@@ -54,6 +60,7 @@ public record SharedSettings(Access access, String catchUp, Optional<TracingSett
             keys.put("tracing.sample", Double.toString(on.sample()));
         });
         keys.put("cors_origins", String.join(" ", access.corsOrigins()));
+        access.limits().forEach((subject, limit) -> keys.put(LIMIT + subject, limit.toString()));
         for (int index = 0; index < access.issuers().size(); index++) {
             Issuer issuer = access.issuers().get(index);
             String prefix = "issuer." + index;

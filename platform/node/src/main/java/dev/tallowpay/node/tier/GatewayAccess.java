@@ -1,5 +1,6 @@
 package dev.tallowpay.node.tier;
 
+import java.util.Map;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a gateway's issuers and origins those of the view. */
+/** Keeps a gateway's issuers, origins and limits those of the view. */
 final class GatewayAccess {
     private final Optional<PendingEdit> edit;
     private final Path providerKeys;
@@ -41,9 +42,14 @@ final class GatewayAccess {
         return new GatewaySettings(address, keys, tls, signIn, access.corsOrigins());
     }
 
+    Map<String, Integer> limits() {
+        return access.limits();
+    }
+
     /** Call on the loop. The change is in force when this returns, since the next heartbeat says so. */
     void follow(ClusterState view, GatewayRole gateway) {
         Access next = accessIn(view);
+        gateway.limit(next.limits());
         if (!next.issuers().equals(access.issuers()) || view.getSpec().getIssuerRemovals() != removals) {
             if (signIn != null) {
                 // It answers the requests that wait for it first.

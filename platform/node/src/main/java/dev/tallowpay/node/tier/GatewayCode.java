@@ -63,6 +63,7 @@ public final class GatewayCode {
         // Or the first collections would copy all that the start has built, while callers wait.
         System.gc();
         GatewayRole role = GatewayRole.start(node, settings, tracing.around(edge));
+        role.limit(access.limits());
         return new TierCode() {
             @Override
             public Role role() {

@@ -348,3 +348,36 @@ tests:
       - expr: round(tier:tallowpay_demand:rate1m{tier="ledger"})
         eval_time: 240s
         exp_samples: [{labels: '{tier="ledger"}', value: 50}]
+
+  - name: a drained host that is down alerts nobody, until another replica of a group of five fails too
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_host_drained{name="a", host="b"}', values: 1x100}
+      - {series: 'up{job="tallowpay", tier="store", group="0", host="a", instance="s0", spare="false"}', values: 0x100}
+      - {series: 'up{job="tallowpay", tier="store", group="1", host="a", instance="s3", spare="false"}', values: 0x100}
+      - {series: 'up{job="tallowpay", tier="store", group="1", host="e", instance="s7", spare="false"}', values: 1x50 0x49}
+      - {series: 'tallowpay_node_ready{tier="store", group="1", instance="s7"}', values: 1x50 stale}
+      - {series: 'tallowpay_node_ready{group="0", instance="s1"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{group="0", instance="s2"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{group="1", instance="s4"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{group="1", instance="s5"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{group="1", instance="s6"}', values: 1x100}
+      - {series: 'tallowpay_store_leader{group="0", instance="s1"}', values: 1x100}
+      - {series: 'tallowpay_store_voters{group="0", instance="s1"}', values: 3x100}
+      - {series: 'tallowpay_store_leader{group="1", instance="s4"}', values: 1x100}
+      - {series: 'tallowpay_store_voters{group="1", instance="s4"}', values: 5x100}
+      - {series: 'up{job="tallowpay", tier="control", host="a", instance="c0", spare="false"}', values: 0x100}
+      - {series: 'up{job="tallowpay", tier="control", host="b", instance="c1"}', values: 1x100}
+      - {series: 'up{job="tallowpay", tier="control", host="c", instance="c2"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{tier="control", instance="c1"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{tier="control", instance="c2"}', values: 1x100}
+      - {series: 'tallowpay_control_leader{instance="c1"}', values: 1x100}
+      - {series: 'tallowpay_node_ready{tier="gateway", instance="g1"}', values: 1x100}
+      - {series: 'tallowpay_gateways_unfit{reason="drained", instance="g1"}', values: 1x100}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: group by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="ShardOneFailureFromStopping", group="1"}', value: 1}
+          - {labels: '{alertname="NodeDown", group="1"}', value: 1}

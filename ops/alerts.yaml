@@ -133,6 +133,10 @@ groups:
 
   - name: tallowpay-alerts
     rules:
+      - record: instance:tallowpay_drained
+        expr: group by (instance, tier, group) (up{job="tallowpay"} and on (host) label_replace(tallowpay_host_drained == 1, "host", "$1", "name", "(.*)"))
+      - record: instance:tallowpay_missed
+        expr: group by (instance, tier, group) (up{job="tallowpay"} unless on (instance, tier, group) (tallowpay_node_ready == 1 or instance:tallowpay_drained))
       # Only gateways count payments, so PaymentsDown is silent without them.
       - alert: NoGateway
         expr: count(up{job="tallowpay"}) unless sum(tallowpay_node_ready{tier="gateway"}) > 0
@@ -153,6 +157,7 @@ groups:
         expr: >
           sum by (group) (tallowpay_node_ready)
           <= floor(max by (group) (tallowpay_store_voters and tallowpay_store_leader == 1) / 2) + 1
+          unless on (group) (instance:tallowpay_drained unless on (group) instance:tallowpay_missed)
         for: 2m
         labels: {severity: page}
         annotations:
@@ -263,18 +268,33 @@ groups:
         expr: >
           sum(tallowpay_node_ready{tier="control"})
           <= floor((count(up{job="tallowpay", tier="control"}) > 1) / 2) + 1
+          unless on () (instance:tallowpay_drained{tier="control"} unless on (tier) instance:tallowpay_missed)
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "The control group has no ready member beyond a majority."
           runbook_url: docs/operations.md#controlgrouponefailurefromstopping
       - alert: NodeDown
-        expr: up{job="tallowpay", spare="false"} == 0
+        expr: up{job="tallowpay", spare="false"} == 0 unless on (instance) instance:tallowpay_drained
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           runbook_url: docs/operations.md#nodedown
+      - alert: HostStillDrained
+        expr: max by (name) (tallowpay_host_drained) == 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "Host {{ $labels.name }} has been drained for a day, and its replicas are not repaired."
+          runbook_url: docs/operations.md#hoststilldrained
+      - alert: GatewayUnfit
+        expr: max by (reason) (tallowpay_gateways_unfit{reason=~"slow|stuck"}) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Callers are kept away from gateways that are {{ $labels.reason }}."
+          runbook_url: docs/operations.md#gatewayunfit
       - alert: ReplicaBehind
         expr: tallowpay_store_rejoining == 1 or tallowpay_store_lag_entries > 10000
         for: 5m

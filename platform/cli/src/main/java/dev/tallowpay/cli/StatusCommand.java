@@ -1,5 +1,6 @@
 package dev.tallowpay.cli;
 
+import dev.tallowpay.control.wire.Host;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
@@ -65,6 +66,9 @@ final class StatusCommand implements Runnable {
         Map<Daemon, JsonNode> answers = new Consoles(cluster).askAll(all, PATIENCE, "status");
         all.forEach(daemon ->
                 System.out.println(row(cluster, daemon, answers.getOrDefault(daemon, MissingNode.getInstance()))));
+        cluster.view().getHostsList().stream()
+                .filter(Host::getDrained)
+                .forEach(host -> System.out.println("Host " + host.getName() + " is drained, until 'drain --undo'."));
         dir.noteEdits();
         neighbours.differences().forEach(difference -> System.err.println("Unlike this folder, " + difference));
         if (running) {

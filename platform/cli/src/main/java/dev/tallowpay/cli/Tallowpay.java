@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             StartCommand.class,
             StopCommand.class,
             RestartCommand.class,
+            DrainCommand.class,
             RunCommand.class,
             HostCommand.class,
             ApplyCommand.class,

@@ -103,6 +103,11 @@ public final class GatewayRole implements Role {
         cors.allow(corsOrigins);
     }
 
+    /** While it is, callers and balancers are told to use other gateways. It serves those who stay. Call on the loop. */
+    public void drained(boolean drained) {
+        health.drained(drained);
+    }
+
     /** Replaces the callers' limits, in requests a second. Call on the loop. */
     public void limit(Map<String, Integer> limits) {
         quotas.use(limits);

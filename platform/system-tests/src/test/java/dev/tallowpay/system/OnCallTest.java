@@ -1,5 +1,8 @@
 package dev.tallowpay.system;
 
+import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +128,37 @@ class OnCallTest extends CommandTest {
             tallowpay("apply", "--dir", d, "--topology", Files.writeString(topology, sizes)).ok();
             assertThat(running.read("merchant:blocked", "/v1/products/a").status()).isEqualTo(404);
         }
+    }
+
+    @Test
+    void aDrainedHostGivesUpItsLeaderAndItsCallers() throws IOException {
+        Path d = dir.resolve("d");
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 3, pricing: 3, ledger: 3, store: 3, hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, base_port: %s}
+                """.formatted(freeBasePort()));
+        try (TestCluster running = TestCluster.up(d, topology.toString())) {
+            Cluster cluster = running.control();
+            Host host = running.leader(0).host();
+            Slot gateway = cluster.slots(Tier.GATEWAY).stream().filter(slot -> slot.host().equals(host)).findAny().orElseThrow();
+            String other = host.name().equals("a") ? "b" : "a";
+
+            // The control group's leader may have yet to hear that all are ready.
+            Eventually.until("the drain", () -> tallowpay("drain", "--dir", d, host.name()).exitCode() == 0);
+            assertThat(running.leader(0).host()).isNotEqualTo(host);
+            awaitFitness(running, gateway, 503);
+            Eventually.until("it to serve who stays", () -> read(running, gateway.index(), "shopper:ann").status() == 200);
+            assertThat(tallowpay("status", "--dir", d).ok()).contains("Host " + host.name() + " is drained");
+            assertThat(Eventually.get("metrics", () -> AdminClient.get(cluster.daemon("control-0"), "/metrics")))
+                    .contains("tallowpay_host_drained{name=\"" + host.name() + "\"} 1");
+            assertRefused("cannot do without " + other, "drain", "--dir", d, other);
+
+            tallowpay("drain", "--dir", d, host.name(), "--undo").ok();
+            awaitFitness(running, gateway, 200);
+        }
+    }
+
+    private static void awaitFitness(TestCluster running, Slot gateway, int status) {
+        Eventually.until("/fitz to answer " + status, () -> running.attempt(gateway, "shopper:ann", "GET /fitz", "", "").status() == status);
     }
 
     private static TestCluster.Answer read(TestCluster running, int gateway, String subject) {

@@ -187,6 +187,31 @@ public final class Admin {
                         .noneMatch(holder -> agentAnswers(status, holder));
     }
 
+    /** Ends once everybody who answers has heard, and a drained host leads no store group. */
+    public CompletableFuture<ClusterState> drain(String host, boolean drained) {
+        return ask(Request.newBuilder().setDrain(Request.Drain.newBuilder().setHost(host).setDrained(drained)))
+                .thenCompose(taken -> awaitStatus(status -> {
+                    Cluster cluster = new Cluster(status.getState());
+                    refuseIf(
+                            cluster.host(host).filter(now -> now.getDrained() == drained).isEmpty(),
+                            "another command has changed %s meanwhile",
+                            host);
+                    return status.getHeardList().stream().allMatch(heard -> heard.getVersion() >= taken.getState().getVersion())
+                            && (!drained || isLedFromElsewhere(status, host));
+                }));
+    }
+
+    private static boolean isLedFromElsewhere(Response status, String host) {
+        Cluster cluster = new Cluster(status.getState());
+        List<Integer> leaders = status.getHeardList().stream()
+                .filter(heard -> heard.getReplica().hasLeader())
+                .map(Heartbeat::getNode)
+                .toList();
+        return cluster.nodes(node -> node.getTier() == Tier.STORE && node.hasSeat() && node.getHost().equals(host)).stream()
+                .allMatch(own -> !leaders.contains(own.getId())
+                        && cluster.replicas(own.getSeat().getGroup()).stream().anyMatch(other -> leaders.contains(other.getId())));
+    }
+
     /** Ends once the key is in use. */
     public CompletableFuture<ClusterState> rotate(KeyKind kind, ByteString secret) {
         return ask(Request.newBuilder()

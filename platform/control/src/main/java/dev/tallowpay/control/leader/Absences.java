@@ -47,13 +47,14 @@ final class Absences {
 
     /**
      * More of the store seems dead than a lost zone would explain. Then the network or a release is the likelier cause,
-     * and copying data would only add load. Hosts that the operator has taken out are explained.
+     * and copying data would only add load. Hosts that the operator has taken out or drained are explained.
      */
     private boolean isStorm(Cluster cluster) {
         List<Group> groups = cluster.storeGroups(group -> group.getStage() != Group.Stage.FOUNDING);
         long silent = groups.stream()
                 .flatMap(group -> cluster.holders(group.getId()).stream())
                 .filter(holder -> holder.getStage() == Node.Stage.SERVING && cluster.isWelcome(holder))
+                .filter(holder -> !cluster.isDrained(holder))
                 .filter(holder -> !heard.answers(holder) && !answersItsLeader(holder))
                 .count();
         return silent > groups.stream().mapToInt(Cluster::minority).sum();

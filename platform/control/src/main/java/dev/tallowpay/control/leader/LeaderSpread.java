@@ -28,11 +28,13 @@ final class LeaderSpread {
         }
     }
 
-    /** Each change lowers the sum of the counts' squares, so this comes to an end. */
+    /** Each change takes a leader off a drained host or lowers the sum of the counts' squares, so this comes to an end. */
     static void improve(Draft draft) {
         LeaderSpread spread = new LeaderSpread(draft);
         for (String host : spread.led.keySet()) {
-            if (spread.relieve(host, spread.ledBy(host).size() - 2, new HashSet<>(Set.of(host)))) {
+            boolean drained = draft.host(host).orElseThrow().getDrained();
+            int atMost = drained ? Integer.MAX_VALUE : spread.ledBy(host).size() - 2;
+            if (spread.relieve(host, atMost, new HashSet<>(Set.of(host)))) {
                 return;
             }
         }
@@ -42,7 +44,7 @@ final class LeaderSpread {
     private boolean relieve(String host, int atMost, Set<String> tried) {
         List<Node> heirs = ledBy(host).stream()
                 .flatMap(List::stream)
-                .filter(holder -> holder.getStage() == Node.Stage.SERVING)
+                .filter(holder -> holder.getStage() == Node.Stage.SERVING && !draft.isDrained(holder))
                 .sorted(Comparator.comparingInt(
                         holder -> ledBy(holder.getHost()).size()))
                 .toList();

@@ -46,7 +46,8 @@ record ReplicaSteps(Observations heard, Absences absences) {
 
     void repair(Draft draft) {
         for (Node holder : candidates(draft, 1)) {
-            if (absences.isOverdue(draft, holder) && new Successors(draft, heard).choose(holder)) {
+            boolean excused = holder.getStage() == Node.Stage.SERVING && draft.isDrained(holder);
+            if (!excused && absences.isOverdue(draft, holder) && new Successors(draft, heard).choose(holder)) {
                 if (heard.cannotStore(holder)) {
                     draft.put(draft.hostOf(holder).toBuilder().setLacksRoom(true));
                 }

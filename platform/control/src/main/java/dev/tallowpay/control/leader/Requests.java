@@ -24,6 +24,7 @@ final class Requests {
                 new Replacement(heard).run(new Draft(draft.edit().build()), request.getCheckReplace());
             case ROTATE -> rotate(draft, request.getRotate());
             case RETIRE -> retire(draft, request.getRetire());
+            case DRAIN -> new Draining(heard).run(draft, request.getDrain());
             default -> throw new RefusedException(RefusedException.UNKNOWN_REQUEST);
         }
     }

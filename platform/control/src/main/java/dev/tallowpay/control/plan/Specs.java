@@ -159,6 +159,7 @@ public final class Specs {
             host.addTiers(Tier.CONTROL);
         }
         cluster.host(wanted.getName()).ifPresent(known -> {
+            host.setDrained(known.getDrained());
             if (wanted.getZone().isEmpty() && !gainsStore(cluster, known, wanted)) {
                 host.setZone(known.getZone());
             }

@@ -103,6 +103,10 @@ public class Cluster {
         return hostOf(node).getTiersList().contains(node.getTier());
     }
 
+    public boolean isDrained(Node node) {
+        return hostOf(node).getDrained();
+    }
+
     public Optional<Node> node(int id) {
         return state.getNodesList().stream().filter(node -> node.getId() == id).findAny();
     }

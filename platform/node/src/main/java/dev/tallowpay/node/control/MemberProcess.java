@@ -1,5 +1,6 @@
 package dev.tallowpay.node.control;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.control.member.ControlNode;
 import dev.tallowpay.control.member.MemberDisk;
@@ -53,10 +54,17 @@ public final class MemberProcess implements ControlThread.Part {
                         MemberDisk.open(config.dataDir(), thread),
                         key -> wrap(link, key),
                         new Dismissal()));
+        var metrics = new PrometheusRegistry();
+        GaugeWithCallback.builder()
+                .name("tallowpay_host_drained")
+                .help("1 while the host of this name is drained.")
+                .labelNames("name")
+                .callback(out -> member.status.view().getHostsList().forEach(host -> out.call(host.getDrained() ? 1 : 0, host.getName())))
+                .register(metrics);
         new Health(
                         config.name(),
                         link.address(),
-                        new PrometheusRegistry(),
+                        metrics,
                         certificates,
                         () -> member.status.ready(),
                         () -> member.facts(config.id()))

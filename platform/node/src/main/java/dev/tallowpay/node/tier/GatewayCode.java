@@ -1,5 +1,6 @@
 package dev.tallowpay.node.tier;
 
+import dev.tallowpay.control.state.Cluster;
 import java.util.Map;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.control.state.Keys;
@@ -33,6 +34,7 @@ public final class GatewayCode {
     private final GatewayAccess access;
     private final ReportFile memory;
     private final String catchUp;
+    private final boolean drainedAtStart;
     private final WrappingKey wrapping;
     private volatile List<TokenKeys.Key> keys;
 
@@ -44,6 +46,7 @@ public final class GatewayCode {
         wrapping = WrappingKey.read(WrappingKey.beside(config.link().keyFile()));
         wrapping.require(Keys.current(view.getTokenKeys()).getSecret());
         keys = keysOf(view);
+        drainedAtStart = isDrained(view);
         catchUp = SharedSettings.of(view).catchUp();
         access = new GatewayAccess(view, config.edit(), config.dataDir().resolveSibling(config.name() + ".jwks"), loop);
         settings = access.firstSettings(
@@ -64,6 +67,7 @@ public final class GatewayCode {
         System.gc();
         GatewayRole role = GatewayRole.start(node, settings, tracing.around(edge));
         role.limit(access.limits());
+        role.drained(drainedAtStart);
         return new TierCode() {
             @Override
             public Role role() {
@@ -78,9 +82,15 @@ public final class GatewayCode {
             @Override
             public void takeKeys(ClusterState view) {
                 access.follow(view, role);
+                role.drained(isDrained(view));
                 keys = keysOf(view);
             }
         };
+    }
+
+    private boolean isDrained(ClusterState view) {
+        Cluster cluster = new Cluster(view);
+        return cluster.node(config.id()).filter(cluster::isDrained).isPresent();
     }
 
     private List<TokenKeys.Key> keysOf(ClusterState view) {

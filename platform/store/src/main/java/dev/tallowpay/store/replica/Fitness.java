@@ -12,7 +12,8 @@ record Fitness(
         Intake intake,
         Delivery delivery,
         Ticker ticker,
-        Trust trust) {
+        Trust trust,
+        GroupView group) {
     private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
     /** Enough to hand over, and little enough to take over from a leader without room. */
@@ -36,7 +37,7 @@ record Fitness(
                 || trust.lacksArchive()) {
             return WITHOUT_ROOM_NANOS;
         }
-        boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode();
+        boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode() || group.drained();
         long lag = Math.max(hampered ? HAMPERED_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
         return Math.max(ticker.starvationNanos(), lag);
     }

@@ -24,6 +24,7 @@ public final class GroupView {
     private SeatPlacement placement = new SeatPlacement(List.of(), Long.MAX_VALUE);
     private volatile ClusterState view;
     private boolean mayBegin;
+    private boolean drained;
     private int tokenFloor;
     private int issuerRemovals;
     private volatile Optional<ArchiveSettings> archive = Optional.empty();
@@ -46,6 +47,7 @@ public final class GroupView {
         Cluster cluster = new Cluster(view);
         placement = SeatPlacement.of(cluster, cluster.groupOf(node));
         mayBegin = cluster.mayBegin(node);
+        drained = cluster.node(node.getId()).filter(cluster::isDrained).isPresent();
         archive = ArchiveSettings.of(view);
         tokenFloor = view.getTokenKeys().getFloor();
         hearOfIssuerRemovals(view.getSpec().getIssuerRemovals());
@@ -88,6 +90,11 @@ public final class GroupView {
     /** Whether the group has yet to serve, and so may begin on empty disks. */
     boolean mayBegin() {
         return mayBegin;
+    }
+
+    /** Whether an operator has taken its host out of service. */
+    boolean drained() {
+        return drained;
     }
 
     public boolean foundsTheCluster() {

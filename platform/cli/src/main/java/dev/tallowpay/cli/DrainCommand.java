@@ -26,6 +26,7 @@ final class DrainCommand implements Runnable {
         System.out.println(
                 undo
                         ? "Host " + host + " is in service."
-                        : "Host " + host + " is drained, and may be stopped. Once it is up again, run this with --undo.");
+                        : "Host " + host
+                                + " is drained, and may be stopped. Once it is up again, run this with --undo.");
     }
 }

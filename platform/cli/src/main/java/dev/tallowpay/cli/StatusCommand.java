@@ -1,6 +1,5 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.control.wire.Host;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
@@ -14,6 +13,7 @@ import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.remote.Neighbours;
+import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.Response;
 import dev.tallowpay.node.Build;
 import dev.tallowpay.node.FolderMark;

@@ -94,8 +94,8 @@ final class TopCommand implements Runnable {
         print("SLOWEST HOSTS", hosts, Load::slowness);
         gateways.stream()
                 .filter(gateway -> gateway.startsWithCluster() && !reports.containsKey(gateway))
-                .forEach(gateway -> System.err.println(
-                        gateway.name() + " on " + gateway.host().name() + " did not answer, so its callers are missing."));
+                .forEach(gateway -> System.err.println(gateway.name() + " on "
+                        + gateway.host().name() + " did not answer, so its callers are missing."));
     }
 
     private static void print(String title, Map<String, Load> loads, ToDoubleFunction<Load> figure) {

@@ -1,15 +1,15 @@
 package dev.tallowpay.cluster;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Reads and checks a topology's {@code issuers}, {@code cors_origins} and {@code limits}. */
 final class AccessReader {

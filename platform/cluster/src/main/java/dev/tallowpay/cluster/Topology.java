@@ -130,7 +130,8 @@ public record Topology(
     }
 
     public Topology withoutIssuers() {
-        return withShared(new SharedSettings(new Access(List.of(), access.corsOrigins(), access.limits()), catchUp.label(), tracing));
+        return withShared(new SharedSettings(
+                new Access(List.of(), access.corsOrigins(), access.limits()), catchUp.label(), tracing));
     }
 
     public SharedSettings shared() {

@@ -1,14 +1,14 @@
 package dev.tallowpay.cluster;
 
-import java.util.Map;
-import dev.tallowpay.node.config.SharedSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.node.config.SharedSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,19 +1,19 @@
 package dev.tallowpay.gateway;
 
-import dev.tallowpay.gateway.callers.Quotas;
-import dev.tallowpay.gateway.callers.Traffic;
-import dev.tallowpay.rpc.Console;
 import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
 import dev.tallowpay.gateway.api.Cors;
 import dev.tallowpay.gateway.api.EdgeLink;
+import dev.tallowpay.gateway.callers.Quotas;
+import dev.tallowpay.gateway.callers.Traffic;
 import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.gateway.oidc.CurrentSignIn;
 import dev.tallowpay.gateway.oidc.SignIn;
+import dev.tallowpay.rpc.Console;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
@@ -118,7 +118,9 @@ public final class GatewayRole implements Role {
         return words -> {
             long now = home.nanos();
             return words.equals(List.of("top"))
-                    ? CompletableFuture.supplyAsync(() -> traffic.report(now), Thread.ofPlatform().name("top").daemon()::start)
+                    ? CompletableFuture.supplyAsync(
+                            () -> traffic.report(now),
+                            Thread.ofPlatform().name("top").daemon()::start)
                     : Console.NONE.answer(words);
         };
     }

@@ -1,6 +1,5 @@
 package dev.tallowpay.node;
 
-import java.util.List;
 import dev.tallowpay.node.tracing.Tracing;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -10,6 +9,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Counts the calls that a node has received and answered, under whichever policy, so that it knows when it may stop. */

@@ -1,6 +1,5 @@
 package dev.tallowpay.node;
 
-import dev.tallowpay.rpc.Policy;
 import dev.tallowpay.control.node.ViewCache;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
@@ -17,6 +16,7 @@ import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.BackgroundThreads;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Policy;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;

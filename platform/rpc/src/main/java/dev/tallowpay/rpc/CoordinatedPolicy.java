@@ -1,6 +1,5 @@
 package dev.tallowpay.rpc;
 
-import java.util.List;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Gate;
 import dev.tallowpay.overload.QueueDelayLimit;
@@ -9,6 +8,7 @@ import dev.tallowpay.overload.Swamping;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

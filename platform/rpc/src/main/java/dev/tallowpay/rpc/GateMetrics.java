@@ -1,10 +1,10 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Gate;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import dev.tallowpay.overload.Gate;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /** Shows the state of every route's gate. */
 final class GateMetrics {
@@ -25,6 +25,9 @@ final class GateMetrics {
     }
 
     List<Policy.Stall> stalls() {
-        return routes.entrySet().stream().filter(route -> route.getKey().stalled()).map(Map.Entry::getValue).toList();
+        return routes.entrySet().stream()
+                .filter(route -> route.getKey().stalled())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 }

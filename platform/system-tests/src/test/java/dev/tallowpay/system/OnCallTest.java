@@ -1,24 +1,24 @@
 package dev.tallowpay.system;
 
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.rpc.Tier;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.UUID;
-import java.util.stream.Stream;
-import dev.tallowpay.cluster.remote.Consoles;
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.AdminClient;
+import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What an operator asks of a cluster in an incident, and the guards on what it does then. */
@@ -100,17 +100,20 @@ class OnCallTest extends CommandTest {
             long began = System.nanoTime();
             var admitted = new AtomicInteger();
             var flooding = new AtomicBoolean(true);
-            var flood = CompletableFuture.runAsync(() -> {
-                for (int request = 0; flooding.get(); request++) {
-                    if (read(running, request % 2, "merchant:flood").status() == 200) {
-                        admitted.incrementAndGet();
-                    }
-                    LockSupport.parkNanos(10_000_000);
-                }
-            }, Thread::startVirtualThread);
+            var flood = CompletableFuture.runAsync(
+                    () -> {
+                        for (int request = 0; flooding.get(); request++) {
+                            if (read(running, request % 2, "merchant:flood").status() == 200) {
+                                admitted.incrementAndGet();
+                            }
+                            LockSupport.parkNanos(10_000_000);
+                        }
+                    },
+                    Thread::startVirtualThread);
             try {
                 Eventually.until("the flood to be served at its limit", () -> admitted.get() >= 60);
-                assertThat(running.read("merchant:other", "/v1/account").status()).isEqualTo(200);
+                assertThat(running.read("merchant:other", "/v1/account").status())
+                        .isEqualTo(200);
                 assertThat(tallowpay("top", "--dir", d).ok())
                         .containsPattern("BUSIEST CALLERS.*\nmerchant:flood ")
                         .containsPattern("MOST REFUSED CALLERS.*\nmerchant:flood ")
@@ -122,11 +125,14 @@ class OnCallTest extends CommandTest {
             // Gateways that each allowed the whole limit would let in twice as many.
             assertThat(admitted).hasValueLessThan((int) (1.4 * 5 * (2 + (System.nanoTime() - began) / 1e9)));
 
-            var blocked = running.attempt(running.gateway(1), "merchant:blocked", "PUT /v1/products/a", "k", "{\"price\": 1}");
+            var blocked = running.attempt(
+                    running.gateway(1), "merchant:blocked", "PUT /v1/products/a", "k", "{\"price\": 1}");
             assertThat(blocked.status()).isEqualTo(429);
             assertThat(blocked.outcome()).isEqualTo("refused");
-            tallowpay("apply", "--dir", d, "--topology", Files.writeString(topology, sizes)).ok();
-            assertThat(running.read("merchant:blocked", "/v1/products/a").status()).isEqualTo(404);
+            tallowpay("apply", "--dir", d, "--topology", Files.writeString(topology, sizes))
+                    .ok();
+            assertThat(running.read("merchant:blocked", "/v1/products/a").status())
+                    .isEqualTo(404);
         }
     }
 
@@ -139,14 +145,21 @@ class OnCallTest extends CommandTest {
         try (TestCluster running = TestCluster.up(d, topology.toString())) {
             Cluster cluster = running.control();
             Host host = running.leader(0).host();
-            Slot gateway = cluster.slots(Tier.GATEWAY).stream().filter(slot -> slot.host().equals(host)).findAny().orElseThrow();
+            Slot gateway = cluster.slots(Tier.GATEWAY).stream()
+                    .filter(slot -> slot.host().equals(host))
+                    .findAny()
+                    .orElseThrow();
             String other = host.name().equals("a") ? "b" : "a";
 
             // The control group's leader may have yet to hear that all are ready.
-            Eventually.until("the drain", () -> tallowpay("drain", "--dir", d, host.name()).exitCode() == 0);
+            Eventually.until(
+                    "the drain",
+                    () -> tallowpay("drain", "--dir", d, host.name()).exitCode() == 0);
             assertThat(running.leader(0).host()).isNotEqualTo(host);
             awaitFitness(running, gateway, 503);
-            Eventually.until("it to serve who stays", () -> read(running, gateway.index(), "shopper:ann").status() == 200);
+            Eventually.until(
+                    "it to serve who stays",
+                    () -> read(running, gateway.index(), "shopper:ann").status() == 200);
             assertThat(tallowpay("status", "--dir", d).ok()).contains("Host " + host.name() + " is drained");
             assertThat(Eventually.get("metrics", () -> AdminClient.get(cluster.daemon("control-0"), "/metrics")))
                     .contains("tallowpay_host_drained{name=\"" + host.name() + "\"} 1");
@@ -158,7 +171,11 @@ class OnCallTest extends CommandTest {
     }
 
     private static void awaitFitness(TestCluster running, Slot gateway, int status) {
-        Eventually.until("/fitz to answer " + status, () -> running.attempt(gateway, "shopper:ann", "GET /fitz", "", "").status() == status);
+        Eventually.until(
+                "/fitz to answer " + status,
+                () -> running.attempt(gateway, "shopper:ann", "GET /fitz", "", "")
+                                .status()
+                        == status);
     }
 
     private static TestCluster.Answer read(TestCluster running, int gateway, String subject) {
@@ -168,7 +185,9 @@ class OnCallTest extends CommandTest {
     private static void topUpUntilLogged(TestCluster running, Path log, String words) {
         Eventually.until(log.getFileName() + " to say: " + words, () -> {
             Consoles.each(
-                    Stream.generate(() -> UUID.randomUUID().toString()).limit(20).toList(),
+                    Stream.generate(() -> UUID.randomUUID().toString())
+                            .limit(20)
+                            .toList(),
                     key -> running.attempt(running.gateway(0), "operator:" + key, "POST /v1/top-ups", key, TOP_UP));
             return Shell.run("grep", "-qF", words, log).exitCode() == 0;
         });

@@ -1,24 +1,24 @@
 package dev.tallowpay.cluster.change;
 
-import java.util.List;
-import java.time.Duration;
-import dev.tallowpay.rpc.Tier;
-import dev.tallowpay.cluster.layout.Daemon;
-import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.PortNumbers;
 import dev.tallowpay.cluster.layout.TopologySpec;
+import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.RefusedException;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Response;
+import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -86,7 +86,10 @@ public final class Limits {
 
     /** For a feature of gateways, agents and the control group that came with the releases which name their build. */
     static void requireNoEarlierRelease(Cluster cluster, String feature) {
-        List<Daemon> readers = Stream.of(cluster.slots(Tier.GATEWAY), cluster.layout().agents(), cluster.layout().members())
+        List<Daemon> readers = Stream.of(
+                        cluster.slots(Tier.GATEWAY),
+                        cluster.layout().agents(),
+                        cluster.layout().members())
                 .<Daemon>flatMap(List::stream)
                 .toList();
         new Consoles(cluster).askAll(readers, Duration.ofSeconds(1), "status").forEach((daemon, facts) -> {

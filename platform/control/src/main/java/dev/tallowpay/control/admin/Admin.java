@@ -189,14 +189,19 @@ public final class Admin {
 
     /** Ends once everybody who answers has heard, and a drained host leads no store group. */
     public CompletableFuture<ClusterState> drain(String host, boolean drained) {
-        return ask(Request.newBuilder().setDrain(Request.Drain.newBuilder().setHost(host).setDrained(drained)))
+        return ask(Request.newBuilder()
+                        .setDrain(Request.Drain.newBuilder().setHost(host).setDrained(drained)))
                 .thenCompose(taken -> awaitStatus(status -> {
                     Cluster cluster = new Cluster(status.getState());
                     refuseIf(
-                            cluster.host(host).filter(now -> now.getDrained() == drained).isEmpty(),
+                            cluster.host(host)
+                                    .filter(now -> now.getDrained() == drained)
+                                    .isEmpty(),
                             "another command has changed %s meanwhile",
                             host);
-                    return status.getHeardList().stream().allMatch(heard -> heard.getVersion() >= taken.getState().getVersion())
+                    return status.getHeardList().stream()
+                                    .allMatch(heard -> heard.getVersion()
+                                            >= taken.getState().getVersion())
                             && (!drained || isLedFromElsewhere(status, host));
                 }));
     }
@@ -207,9 +212,14 @@ public final class Admin {
                 .filter(heard -> heard.getReplica().hasLeader())
                 .map(Heartbeat::getNode)
                 .toList();
-        return cluster.nodes(node -> node.getTier() == Tier.STORE && node.hasSeat() && node.getHost().equals(host)).stream()
+        return cluster
+                .nodes(node -> node.getTier() == Tier.STORE
+                        && node.hasSeat()
+                        && node.getHost().equals(host))
+                .stream()
                 .allMatch(own -> !leaders.contains(own.getId())
-                        && cluster.replicas(own.getSeat().getGroup()).stream().anyMatch(other -> leaders.contains(other.getId())));
+                        && cluster.replicas(own.getSeat().getGroup()).stream()
+                                .anyMatch(other -> leaders.contains(other.getId())));
     }
 
     /** Ends once the key is in use. */

@@ -57,7 +57,8 @@ final class DrainTest {
     void norIsTheOnlyHostOfATier() {
         Sim sim = Sim.of(4, Topologies.spec("a b c", 1, 3));
 
-        assertThatThrownBy(() -> drain(sim, sim.node("gateway-0").getHost(), true)).hasMessageContaining("no gateway node is ready");
+        assertThatThrownBy(() -> drain(sim, sim.node("gateway-0").getHost(), true))
+                .hasMessageContaining("no gateway node is ready");
     }
 
     /** With three nodes in each tier that has no data. */

@@ -1,9 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
-import dev.tallowpay.gateway.callers.Quotas;
-import java.util.Map;
-import java.util.EnumMap;
 import dev.tallowpay.gateway.admission.Broadcast.Topic;
+import dev.tallowpay.gateway.callers.Quotas;
 import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
@@ -23,6 +21,8 @@ import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;

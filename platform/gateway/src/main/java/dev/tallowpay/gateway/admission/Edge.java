@@ -1,12 +1,12 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.gateway.callers.Quotas;
-import java.util.Map;
 import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -50,7 +50,11 @@ final class Answers {
     private final Map<Problem, byte[]> refusedBodies = new EnumMap<>(Problem.class);
     private final Map<Problem, byte[]> unknownBodies = new EnumMap<>(Problem.class);
 
-    private final byte[] limitedBody = problem(Problem.UNFAIR, "this caller is over the limit that the operator has set for it; this attempt did nothing", _ -> {}).body();
+    private final byte[] limitedBody = problem(
+                    Problem.UNFAIR,
+                    "this caller is over the limit that the operator has set for it; this attempt did nothing",
+                    _ -> {})
+            .body();
 
     Outbound to(BadRequest bad, Effect effect) {
         return faulted(bad.problem, bad.detail, effect, _ -> {});
@@ -94,7 +98,8 @@ final class Answers {
     Outbound limited(long waitNanos, Effect effect, RandomGenerator random) {
         Outbound answer = effect == Effect.BROWSERS_WRITE
                 ? unknown(Problem.UNFAIR, effect)
-                : new Outbound(Problem.UNFAIR.status, PROBLEM_JSON, limitedBody).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
+                : new Outbound(Problem.UNFAIR.status, PROBLEM_JSON, limitedBody)
+                        .with(Header.OUTCOME, effect.writes() ? REFUSED : null);
         return hinted(answer, waitNanos + random.nextLong(UNREAD_HINT_NANOS), null);
     }
 

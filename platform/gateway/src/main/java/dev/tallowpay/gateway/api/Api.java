@@ -1,8 +1,5 @@
 package dev.tallowpay.gateway.api;
 
-import dev.tallowpay.gateway.callers.Quotas;
-import dev.tallowpay.gateway.callers.Traffic;
-import dev.tallowpay.gateway.callers.Sampler;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.admission.Attempt;
@@ -15,6 +12,9 @@ import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
 import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
 import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
 import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
+import dev.tallowpay.gateway.callers.Quotas;
+import dev.tallowpay.gateway.callers.Sampler;
+import dev.tallowpay.gateway.callers.Traffic;
 import dev.tallowpay.gateway.health.FleetView;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.gateway.http.Header;
@@ -72,7 +72,17 @@ public final class Api implements RequestHandler {
 
     /** With only the cluster's own tokens, and no CORS. */
     public Api(TokenKeys keys, Supplier<Placement> placement, EdgeLink edge, Clock clock, ApiMetrics metrics) {
-        this(keys, () -> null, Cors.OFF, new Quotas(), new Traffic(), () -> FleetView.ALONE, placement, edge, clock, metrics);
+        this(
+                keys,
+                () -> null,
+                Cors.OFF,
+                new Quotas(),
+                new Traffic(),
+                () -> FleetView.ALONE,
+                placement,
+                edge,
+                clock,
+                metrics);
     }
 
     public Api(
@@ -347,7 +357,8 @@ public final class Api implements RequestHandler {
                     exchange.tokenExpiresAtMillis = valid.expiresAtMillis();
                     long now = clock.nanos();
                     AttemptReader.Opened opened = attempts.open(request, target, valid, deadline, number, now);
-                    exchange.sample = sampler.offer(valid.subject(), opened.head().shard(), now);
+                    exchange.sample =
+                            sampler.offer(valid.subject(), opened.head().shard(), now);
                     long overLimit = quotas.take(valid.subject(), now);
                     if (overLimit > 0) {
                         exchange.end(answers.limited(overLimit, exchange.effect, random));

@@ -1,7 +1,7 @@
 package dev.tallowpay.gateway.auth;
 
-import java.util.HashMap;
 import dev.tallowpay.domain.Requests;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.tallowpay.node.config;
 
-import java.util.stream.Collectors;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,7 +42,8 @@ public record SharedSettings(Access access, String catchUp, Optional<TracingSett
                 .toList();
         Map<String, Integer> limits = keys.keySet().stream()
                 .filter(key -> key.startsWith(LIMIT))
-                .collect(Collectors.toMap(key -> key.substring(LIMIT.length()), key -> Integer.valueOf(get.apply(key))));
+                .collect(
+                        Collectors.toMap(key -> key.substring(LIMIT.length()), key -> Integer.valueOf(get.apply(key))));
         return new SharedSettings(
                 new Access(issuers, origins, limits),
                 keys.getOrDefault("catch_up", "paced"),

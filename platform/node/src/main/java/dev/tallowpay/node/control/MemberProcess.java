@@ -1,6 +1,5 @@
 package dev.tallowpay.node.control;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.control.member.ControlNode;
 import dev.tallowpay.control.member.MemberDisk;
@@ -14,6 +13,7 @@ import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.tls.CertificateWatch;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.rpc.Console;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,7 +59,10 @@ public final class MemberProcess implements ControlThread.Part {
                 .name("tallowpay_host_drained")
                 .help("1 while the host of this name is drained.")
                 .labelNames("name")
-                .callback(out -> member.status.view().getHostsList().forEach(host -> out.call(host.getDrained() ? 1 : 0, host.getName())))
+                .callback(out -> member.status
+                        .view()
+                        .getHostsList()
+                        .forEach(host -> out.call(host.getDrained() ? 1 : 0, host.getName())))
                 .register(metrics);
         new Health(
                         config.name(),

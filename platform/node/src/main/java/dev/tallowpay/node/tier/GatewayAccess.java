@@ -1,6 +1,5 @@
 package dev.tallowpay.node.tier;
 
-import java.util.Map;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
@@ -17,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,6 @@
 package dev.tallowpay.node.tier;
 
 import dev.tallowpay.control.state.Cluster;
-import java.util.Map;
-import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.KeyRing;
@@ -17,6 +15,7 @@ import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.config.SharedSettings;
 import dev.tallowpay.node.control.WrappingKey;
 import dev.tallowpay.node.tracing.Tracing;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
@@ -25,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway, whose token keys, issuers and origins are those of the view. */

@@ -1,10 +1,10 @@
 package dev.tallowpay.node.tier;
 
-import java.util.Map;
-import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.control.node.Replica;
 import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Role;
+import java.util.Map;
 import java.util.Optional;
 
 /** A tier's running code, and what it takes from the view. Called on the loop. */

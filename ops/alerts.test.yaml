@@ -363,7 +363,8 @@ tests:
       - {series: 'tallowpay_node_ready{group="1", instance="s5"}', values: 1x100}
       - {series: 'tallowpay_node_ready{group="1", instance="s6"}', values: 1x100}
       - {series: 'tallowpay_store_leader{group="0", instance="s1"}', values: 1x100}
-      - {series: 'tallowpay_store_voters{group="0", instance="s1"}', values: 3x100}
+      - {series: 'tallowpay_store_voters{group="0", instance="s1"}', values: 2x100}
+      - {series: 'tallowpay_store_seats{group="0", instance="s1"}', values: 3x100}
       - {series: 'tallowpay_store_leader{group="1", instance="s4"}', values: 1x100}
       - {series: 'tallowpay_store_voters{group="1", instance="s4"}', values: 5x100}
       - {series: 'up{job="tallowpay", tier="control", host="a", instance="c0", spare="false"}', values: 0x100}

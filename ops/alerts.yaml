@@ -303,7 +303,9 @@ groups:
           summary: "{{ $labels.instance }} has not caught up with its group."
           runbook_url: docs/operations.md#replicabehind
       - alert: ReplicaVotedOut
-        expr: min by (group) (tallowpay_store_voters < tallowpay_store_seats and tallowpay_store_leader == 1)
+        expr: >
+          min by (group) (tallowpay_store_voters < tallowpay_store_seats and tallowpay_store_leader == 1)
+          unless on (group) (instance:tallowpay_drained unless on (group) instance:tallowpay_missed)
         for: 5m
         labels: {severity: ticket}
         annotations:

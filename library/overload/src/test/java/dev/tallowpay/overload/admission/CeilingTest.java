@@ -31,6 +31,17 @@ class CeilingTest {
         assertThat(server.served(15_000, 25_000)).isGreaterThan(20_000);
     }
 
+    @Test
+    void itsReasonCanBeAskedForBetweenTicks() {
+        server.traffic(2000, 0, 10_000, UNMARKED);
+        server.traffic(2000, 14_000, 16_000, UNMARKED);
+        server.runUntil(9_050);
+        assertThat(server.controller.ceilingReason(0)).isEmpty();
+
+        server.runUntil(15_050);
+        assertThat(server.controller.ceilingReason(0).orElseThrow()).contains("do not mark", "have gone missing");
+    }
+
     /** What lay in its accept queue comes at once and looks new, and so do the retries of the same requests. */
     @Test
     void itsOwnLongPauseIsNoHiccup() {

@@ -25,6 +25,7 @@ The log, the notices and all stored bytes are as they were. `SameAsReleasedTest`
 | `Movement`, `Fields` and credits in memory, timed only together | 3.0 |
 | [Cells](account-cells.md) | 3.1 to 3.4. Their gain is in flushes and merges. |
 | One search for the payer's cell, and hashes without objects | Within the noise; 170 bytes less |
+| A key's hashes handed on from the prefetch; followers index entries only when one is sought | Not timed; 0.14 and 0.13 by the profile |
 | A cart's edit, with the profiler on | 7.4 to 6.2 |
 
 ## What failed
@@ -44,10 +45,4 @@ A first version checked nothing in `Movement.of`. `BadRequestTest` then stored a
 ## What stands in the way
 
 [The prototype](flat-store.md) applies a checkout in about 0.5 µs a replica, since one record with fields at fixed places serves as the command, both entries and the credit. Under format 6 each of those has bytes of its own, and old replicas compare their checksums.
-These would need no format, and were left since each is worth about 1% of a checkout:
-
-| Idea | Estimate, µs a replica |
-|---|--:|
-| Let `FlatNotice` stand in for the format's check of a delivery, and copy no send | 0.2 |
-| Hand a key's hashes on from the prefetch | 0.14 |
-| Index entries by sequence only when one is read; the first read would then pause applying for 10 ms | 0.12 |
+Letting `FlatNotice` stand in for the format's check of a delivery would need no format, and save an estimated 0.2 µs a replica. It was left, since that check also knows each enum's values.

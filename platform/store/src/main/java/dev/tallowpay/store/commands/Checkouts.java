@@ -4,11 +4,13 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.recent.Recall;
+import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.rows.ExpiringKeys;
 import dev.tallowpay.store.rows.Rows;
 import dev.tallowpay.store.table.StorageKeys;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ public final class Checkouts {
     private final long[] keyHashes = new long[BATCH];
     private final Holdings holdings;
     private final Rows rows;
+    private final RecentHistory recent;
     private final Recall recall;
     private final Keys keys;
     private final Payments payments;
@@ -33,6 +36,7 @@ public final class Checkouts {
     public Checkouts(Holdings holdings, Rows rows, Recall recall, Keys keys, Payments payments, Step step) {
         this.holdings = holdings;
         this.rows = rows;
+        recent = payments.postings().recent();
         this.recall = recall;
         this.keys = keys;
         this.payments = payments;
@@ -40,32 +44,40 @@ public final class Checkouts {
     }
 
     /** Brings what these checkouts will read into the processor's cache. */
-    void prefetch(@Nullable FlatCheckout[] checkouts) {
-        int count = 0;
+    void prefetch(List<@Nullable FlatCheckout> checkouts) {
         int accountCount = 0;
-        for (FlatCheckout checkout : checkouts) {
+        for (int i = 0; i < checkouts.size(); i++) {
+            FlatCheckout checkout = checkouts.get(i);
             if (checkout != null) {
-                rowHashes[count] = StorageKeys.hash(ExpiringKeys.rowOf(checkout.shopper(), checkout.serial()));
-                keyHashes[count++] = payments.postings().recent().hashOfKey(checkout.shopper(), checkout.serial());
+                rowHashes[i] = StorageKeys.hash(ExpiringKeys.rowOf(checkout.shopper(), checkout.serial()));
+                keyHashes[i] = recent.hashOfKey(checkout.shopper(), checkout.serial());
                 accountHashes[accountCount++] = checkout.payer().hash();
                 if (holdings.isOpen(checkout.merchant())) {
                     accountHashes[accountCount++] = checkout.payee().hash();
                 }
             }
         }
-        payments.postings().accounts().prefetch(accountHashes, accountCount);
-        rows.prefetchFilter(rowHashes, count);
-        payments.postings().recent().prefetchKeys(keyHashes, count);
+        if (accountCount > 0) {
+            payments.postings().accounts().prefetch(accountHashes, accountCount);
+            rows.prefetchFilter(rowHashes, checkouts.size());
+            recent.prefetchKeys(keyHashes, checkouts.size());
+        }
     }
 
-    /** Returns false, with nothing changed, unless the key is new and the money is moved. The shopper must be open here. */
-    boolean tryToMake(FlatCheckout checkout) {
+    /**
+     * Returns false, with nothing changed, unless the key is new and the money is moved. The shopper must be open here.
+     *
+     * @param place its own, among those that were last prefetched
+     */
+    boolean tryToMake(FlatCheckout checkout, int place) {
         byte[] shopper = checkout.shopper();
-        Recalled sealed = keys.past().isSearched(shopper, checkout.searchedBefore())
-                ? Recalled.getDefaultInstance()
-                : keys.past().search(shopper, () -> recall.of(checkout));
-        if (keys.find(shopper, checkout.serial(), sealed) != null) {
-            return false;
+        boolean searched = keys.past().isSearched(shopper, checkout.searchedBefore());
+        if (!searched || recent.mayHaveKey(keyHashes[place]) || rows.mayExist(rowHashes[place])) {
+            Recalled sealed =
+                    searched ? Recalled.getDefaultInstance() : keys.past().search(shopper, () -> recall.of(checkout));
+            if (keys.find(shopper, checkout.serial(), sealed) != null) {
+                return false;
+            }
         }
         step.setOpeningCredit(checkout.openingCredit());
         step.proposeEpoch(checkout.epoch());

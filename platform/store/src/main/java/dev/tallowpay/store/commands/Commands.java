@@ -69,19 +69,17 @@ public final class Commands {
         for (int from = 0; from < commands.size(); from += Checkouts.BATCH) {
             between.run();
             int to = Math.min(commands.size(), from + Checkouts.BATCH);
-            runBatch(
-                    commands.subList(from, to),
-                    checkouts.subList(from, to).toArray(new FlatCheckout[to - from]),
-                    answer ? answers : null);
+            runBatch(commands.subList(from, to), checkouts.subList(from, to), answer ? answers : null);
         }
         return answers;
     }
 
-    private void runBatch(List<byte[]> commands, @Nullable FlatCheckout[] checkouts, @Nullable List<byte[]> answers) {
+    private void runBatch(
+            List<byte[]> commands, List<@Nullable FlatCheckout> checkouts, @Nullable List<byte[]> answers) {
         parts.checkouts.prefetch(checkouts);
-        for (int i = 0; i < checkouts.length; i++) {
-            FlatCheckout checkout = checkouts[i];
-            if (checkout == null || !tryToMake(checkout)) {
+        for (int i = 0; i < checkouts.size(); i++) {
+            FlatCheckout checkout = checkouts.get(i);
+            if (checkout == null || !tryToMake(checkout, i)) {
                 Answer outcome = run(commands.get(i), answers != null);
                 if (answers != null) {
                     answers.add(outcome.toByteArray());
@@ -92,12 +90,12 @@ public final class Commands {
         }
     }
 
-    private boolean tryToMake(FlatCheckout checkout) {
+    private boolean tryToMake(FlatCheckout checkout, int place) {
         parts.recent.noteSearched(checkout.searchedBefore());
         try {
             holdings.requireOpen(checkout.shopper());
             changing();
-            return !parts.bars.stop(checkout) && parts.checkouts.tryToMake(checkout);
+            return !parts.bars.stop(checkout) && parts.checkouts.tryToMake(checkout, place);
         } catch (NotHere e) {
             return false;
         }

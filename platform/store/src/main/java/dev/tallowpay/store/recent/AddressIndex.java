@@ -7,13 +7,18 @@ import java.util.function.IntPredicate;
 final class AddressIndex {
     static final int NONE = -1;
 
+    private static final int PLACED_TOGETHER = 128;
+
     /** Each is half a hash and one more than an address, or 0. */
     private long[] cells = new long[256];
 
     private int size;
 
-    /** Additions wait here, so that their misses of the processor's cache overlap. */
-    private final long[] waiting = new long[128];
+    /**
+     * Additions wait here until the next search, so that their misses of the processor's cache overlap. A follower seldom
+     * searches for anything but keys, and so never places the rest.
+     */
+    private long[] waiting = new long[PLACED_TOGETHER];
 
     private int waitingCount;
 
@@ -22,13 +27,10 @@ final class AddressIndex {
     private long prefetched;
 
     void add(long hash, int address) {
-        if (++size > cells.length * 5L / 8) {
-            grow();
+        if (waitingCount == waiting.length) {
+            waiting = Arrays.copyOf(waiting, 2 * waitingCount);
         }
         waiting[waitingCount++] = cellOf(hash, address);
-        if (waitingCount == waiting.length) {
-            placeWaiting();
-        }
     }
 
     private void grow() {
@@ -41,10 +43,17 @@ final class AddressIndex {
         }
     }
 
-    private void placeWaiting() {
-        prefetch(waiting, waitingCount);
-        for (int i = 0; i < waitingCount; i++) {
-            place(waiting[i]);
+    void placeWaiting() {
+        size += waitingCount;
+        while (size > cells.length * 5L / 8) {
+            grow();
+        }
+        for (int from = 0; from < waitingCount; from += PLACED_TOGETHER) {
+            int to = Math.min(waitingCount, from + PLACED_TOGETHER);
+            prefetch(waiting, from, to);
+            for (int i = from; i < to; i++) {
+                place(waiting[i]);
+            }
         }
         waitingCount = 0;
     }
@@ -59,22 +68,26 @@ final class AddressIndex {
         cells[search(hash, found -> found == earlier)] = cellOf(hash, address);
     }
 
-    void prefetch(long[] hashes, int count) {
+    void prefetch(long[] hashes, int from, int to) {
         long sum = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = from; i < to; i++) {
             sum += cells[home(hashes[i])];
         }
         prefetched = sum;
     }
 
     void clear() {
-        Arrays.fill(cells, 0);
+        if (size > 0) {
+            Arrays.fill(cells, 0);
+        }
         size = 0;
         waitingCount = 0;
     }
 
     private int search(long hash, IntPredicate accepts) {
-        placeWaiting();
+        if (waitingCount > 0) {
+            placeWaiting();
+        }
         for (int at = home(hash); cells[at] != 0; at = next(at)) {
             if ((cells[at] ^ hash) >>> Integer.SIZE == 0 && accepts.test((int) cells[at] - 1)) {
                 return at;

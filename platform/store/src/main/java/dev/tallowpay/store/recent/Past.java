@@ -81,7 +81,7 @@ public final class Past {
 
     /** The record of a key that is settled for good, if the recent segments have it; and else the sealed one. */
     public Recalled key(byte[] owner, byte[] serial, Recalled sealed) {
-        return recent.mayHaveKey(owner, serial) ? recentKey(owner, serial, sealed) : sealed;
+        return recent.mayHaveKey(recent.hashOfKey(owner, serial)) ? recentKey(owner, serial, sealed) : sealed;
     }
 
     private Recalled recentKey(byte[] owner, byte[] serial, Recalled sealed) {

@@ -100,15 +100,19 @@ public final class RecentHistory {
         }
     }
 
-    /** It is seldom wrong, and never when it says no. */
-    boolean mayHaveKey(byte[] owner, byte[] serial) {
-        long hash = hashOfKey(owner, serial);
+    /** By what {@link #hashOfKey} gave. It is seldom wrong, and never when it says no. */
+    public boolean mayHaveKey(long hash) {
         for (int i = 0; i < segments.size(); i++) {
             if (segments.get(i).mayHaveKey(hash)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** For a leader, after each entry, so that no read has a whole segment to index. */
+    public void readyForReads() {
+        open().readyForReads();
     }
 
     /** Call after each log entry. */

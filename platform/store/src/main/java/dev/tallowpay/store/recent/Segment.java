@@ -99,7 +99,11 @@ final class Segment {
     }
 
     void prefetchKeys(long[] hashes, int count) {
-        keys.prefetch(hashes, count);
+        keys.prefetch(hashes, 0, count);
+    }
+
+    void readyForReads() {
+        index.placeWaiting();
     }
 
     boolean mayHaveKey(long hash) {

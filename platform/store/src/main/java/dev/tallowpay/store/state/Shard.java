@@ -70,6 +70,9 @@ final class Shard implements AutoCloseable {
         parts.published.beginEntry(entry.index(), entry.term(), entry.logTimeMillis());
         parts.moves.departures().beginEntry(entry.term());
         List<byte[]> answers = commands.run(entry.commands(), entry.checkouts(), answer, between);
+        if (answer) {
+            storage.recent().readyForReads();
+        }
         storage.recent().trim();
         storage.recent().sealIfDue();
         parts.effects.endEntry(entry.index(), entry.term());

@@ -100,7 +100,8 @@ Estimates, from microbenchmarks on an EPYC core, on which the gateway's benchmar
 | **Floor** | **2.7** | **1.0** | **1.0** |
 | Measured here at 30,000 a second with turns of 2 ms, before the changes to the code | 11.7 | 5.0 | 4.9 |
 
-**The aim of 16 was missed** at that load. What is left has no large part. Fuller nodes are the nearest way to it, since a turn's cost is then shared by more calls.
+**The aim of 16 was missed.** On 32 quiet cores at 250,000 a second, with the gathering and the larger young generations, the tiers took 17.7, 5.4 and 5.3, in one run. The faster store's higher rate has a part in that. Eight gateways in place of six gained nothing.
+What is left has no large part. Fuller nodes are the nearest way to it, since a turn's cost is then shared by more calls.
 
 ## The load generator, standbys, and an ordinary mix
 

@@ -31,6 +31,8 @@ All in simulation. Without the idle polls, the hiccups alone cost up to 673.
 On 32 seeds that had not been used, the worst went from 2,027 to 490, and the mean from 752 to 214. On 40 other healthy days, 29,092 payments of any kind were lost where 37,168 had been; we had seen those figures when we chose.
 [The switches](../experiments/feeds-beside-a-sale/switches.patch) apply to 309f02a3, and take their letters from `-Dv`.
 
+**Real processes have not confirmed it.** With the same hiccups on very busy cores, three pairs of runs refused 0, 326 and 145 before, and 488, 202 and 78 after. None showed the large failure, and five more pairs were too starved to count.
+
 We first blamed the first second of each fall, in which every flow counts as silent. It starts ceilings, but those end within two seconds.
 
 ## The price, and what is left

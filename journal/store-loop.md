@@ -3,7 +3,7 @@
 ## The problem
 
 At capacity, over three replicas, the loops took 12 to 15 CPU-µs of a checkout and the log's threads 3. 5835c905 took 3 to 5, and 1.3 to 2.5. The aim was 5 and 2, with the same bytes in the log.
-**One shard at capacity meets it. Three shards took 7 at 250,000 a second on 32 cores, in one run of f90d67cd, and a shard at 26,000 a second takes 10 and 3.5.**
+**One shard at capacity meets it. Three shards took 7 to 8 and 2.5 at 250,000 a second on 32 cores, and a shard at 26,000 a second takes 10 and 3.5.**
 
 Unless noted, two gateways, pricing, a ledger, the stores and the load shared four cores of a busy 32-core Xeon, with steal under 1%. Runs of one build differ by up to 25%, so single changes are read from profiles.
 Figures are CPU-µs a checkout over three replicas.
@@ -67,4 +67,5 @@ Filling a segment with zeros doubles the log's writes. In a loop of writes and s
 | 130 KB | 129; 374 | 133; 169 |
 | 260 KB | 206; 572 | 269; 289 |
 
-So zeros cost CPU only for the largest frames, at most 0.1 µs a checkout, and always halve a sync's time. They stay. Linux counts a whole 256 KB folio as written for each small frame, so `write_bytes` overstates the log.
+So zeros cost CPU only for the largest frames, at most 0.1 µs a checkout, and always halve a sync's time. They stay. But at 250,000 a second on 32 cores they are a quarter of what the disk takes, and its syncs then stall now and again. [A patch](../experiments/store-loop) that leaves them out for large frames needs a trial at that rate.
+Linux counts a whole 256 KB folio as written for each small frame, so `write_bytes` overstates the log.

@@ -59,6 +59,12 @@ final class Link {
         return current != null && current.writable() ? current : null;
     }
 
+    /** The connection, if its peer has left a ping unanswered for so long. */
+    @Nullable
+    Outgoing silentFor(long nanos) {
+        return current != null && current.heartbeat().unansweredNanos() > nanos ? current : null;
+    }
+
     /** Returns whether the message was sent. It awaits nothing, so the link may rest on unless a ping goes with it. */
     boolean tell(byte[] message, long now) {
         Outgoing connection = current;

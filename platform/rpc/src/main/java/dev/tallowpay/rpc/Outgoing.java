@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that this node opened, and the calls in flight on it. */
@@ -24,6 +25,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
     private final MapExchange maps;
     private final Recollections recollections;
     private final @Nullable ClockCheck clockCheck;
+    private final boolean onLoopback;
     private final Heartbeat heartbeat;
     private final SlowStart slowStart;
     private final IdTable<Pending> pending = new IdTable<>();
@@ -52,6 +54,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
         this.handshake = handshake;
         this.hello = new Frame.Hello(Handshake.VERSION, self.tier(), self.index(), self.id(), handshake.nonce());
         this.link = link;
+        this.onLoopback = link.peer().isOnLoopback();
         this.observer = observer;
         this.heartbeat = new Heartbeat(loop.nanos());
         this.slowStart = new SlowStart(loop.nanos());
@@ -80,6 +83,17 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
 
     int inFlight() {
         return pending.size();
+    }
+
+    /** How long the call that has just got its reply had lain unread. 0 where all nodes share one machine's CPUs. */
+    long unreadNanos() {
+        return peerClock == null || onLoopback ? 0 : peerClock.waitedOutward();
+    }
+
+    /** Stops waiting for the calls that have these listeners. */
+    void giveUp(Predicate<Consumer<Reply>> chosen) {
+        pending.removeIf(call -> chosen.test(call.done))
+                .forEach(call -> call.done.accept(new Reply.Unknown(Cause.UNAVAILABLE)));
     }
 
     /** Whether the peer has as many calls as it is trusted with. */

@@ -32,6 +32,7 @@ final class PeerClock {
     private long ceilingAt;
     private long confirmedAt;
     private long inStepSince;
+    private long latestOutward;
     private long latestInward;
 
     PeerClock(Standstills own, long sentAt, long peerStamp, long now) {
@@ -60,10 +61,16 @@ final class PeerClock {
             offset = peerSentAt - now;
             offsetAt = now;
         }
-        outward.add(peerReceivedAt - sentAt, now);
+        latestOutward = peerReceivedAt - sentAt;
+        outward.add(latestOutward, now);
         latestInward = now - peerSentAt;
         inward.add(latestInward, now);
         return latestInward - inward.value();
+    }
+
+    /** How long the request of the last round trip waited on its way there. */
+    long waitedOutward() {
+        return latestOutward - outward.value();
     }
 
     /** Returns whether the stamp is later than any that the peer could have made by now, had both clocks run. */

@@ -31,7 +31,12 @@ final class Route implements Service {
     /** What a full peer costs: more than a slow one, and less than one that fails. Ties go to the one with fewest calls. */
     private static final double FULL_NANOS = 100e6;
 
-    private record Candidate(Link link, PeerScore score) {
+    /** Longer than the usual deadline, so it concerns only those who would wait for half a minute. */
+    private static final long GONE_NANOS = Duration.ofMillis(2_500).toNanos();
+
+    private static final long LOOK_FOR_GONE_NANOS = GONE_NANOS / 10;
+
+    private record Candidate(Link link, PeerScore score, Probation.Record conduct) {
         boolean newAndFull(long now) {
             Outgoing connection = link.open();
             return connection != null
@@ -47,11 +52,11 @@ final class Route implements Service {
         }
     }
 
-    private record Scorer(Route route, PeerScore score, SlowStart slowStart, long sentAt, Consumer<Reply> done)
+    private record Scorer(Route route, Candidate peer, Outgoing connection, long sentAt, Consumer<Reply> done)
             implements Consumer<Reply> {
         @Override
         public void accept(Reply reply) {
-            route.score(score, slowStart, reply, sentAt);
+            route.score(peer, connection, reply, sentAt);
             done.accept(reply);
         }
     }
@@ -66,6 +71,8 @@ final class Route implements Service {
     private final Candidate[] usable = new Candidate[CHOICES];
     private final UsualLatency usual;
     private final SharedOutage outage;
+    private final Probation probation;
+    private long lookedForGoneAt;
     private boolean hasSent;
     private int held;
 
@@ -83,6 +90,8 @@ final class Route implements Service {
         };
         this.candidates = new Candidate[subset.ring().size()];
         this.outage = new SharedOutage(loop.nanos());
+        this.probation = new Probation(loop.nanos());
+        this.lookedForGoneAt = loop.nanos();
         this.usual = usual;
         findUsable(subset.preferred(0, System.currentTimeMillis()));
     }
@@ -105,10 +114,10 @@ final class Route implements Service {
         links.countCall(call.context().flow());
         observer.started(work, call.context(), now);
         outage.sent(chosen.link.peer().index(), now);
-        connection.call(call, now, new Scorer(this, chosen.score, connection.slowStart(), now, done));
+        connection.call(call, now, new Scorer(this, chosen, connection, now, done));
     }
 
-    private void score(PeerScore score, SlowStart slowStart, Reply reply, long sentAt) {
+    private void score(Candidate peer, Outgoing connection, Reply reply, long sentAt) {
         long now = loop.roughClock().nanos();
         boolean answered = reply instanceof Reply.Answer;
         if (answered && outage.endsAt(now)) {
@@ -116,9 +125,24 @@ final class Route implements Service {
         }
         if (!outage.caught(sentAt)) {
             long excess = answered ? usual.excessOf(now - sentAt, now) : 0;
-            score.record(reply, excess, now);
+            peer.score.record(reply, excess, now);
+            probation.record(peer.conduct, reply, connection.unreadNanos(), now);
             if (answered) {
-                slowStart.answered(excess);
+                connection.slowStart().answered(excess);
+            }
+        }
+        if (answered && heedsSilence && now - lookedForGoneAt > LOOK_FOR_GONE_NANOS) {
+            lookedForGoneAt = now;
+            giveUpOnTheGone();
+        }
+    }
+
+    /** A dead machine closes no connection. Another peer has answered, so the callers are better off asking again. */
+    private void giveUpOnTheGone() {
+        for (Candidate candidate : candidates) {
+            Outgoing gone = candidate == null ? null : candidate.link.silentFor(GONE_NANOS);
+            if (gone != null && gone.inFlight() > 0) {
+                loop.execute(() -> gone.giveUp(done -> done instanceof Scorer scorer && scorer.route.equals(this)));
             }
         }
     }
@@ -127,11 +151,11 @@ final class Route implements Service {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         int place = subset.preferred(random.nextDouble(), subset.worksInShifts() ? System.currentTimeMillis() : 0);
         Candidate preferred = candidate(place);
-        boolean present = isUsable(preferred.link);
+        boolean present = isUsable(preferred.link) && !probation.bans(preferred.conduct, now);
         if (present && preferred.score.cheap() && !preferred.newAndFull(now)) {
             return preferred;
         }
-        int count = findUsable(place);
+        int count = withoutTheBanned(findUsable(place), now);
         if (count == 0) {
             search(now);
         }
@@ -146,6 +170,17 @@ final class Route implements Service {
         }
         Candidate other = usable[(first + 1 + random.nextInt(count - 1)) % count];
         return one.score.passesTurn(other.cost(now), random.nextDouble(), now) ? other : one;
+    }
+
+    /** Takes a peer that is banned out of {@link #usable}, unless it is the only one. */
+    private int withoutTheBanned(int count, long now) {
+        for (int i = 0; i < count && count > 1; i++) {
+            if (probation.bans(usable[i].conduct, now)) {
+                System.arraycopy(usable, i + 1, usable, i, count - i - 1);
+                return count - 1;
+            }
+        }
+        return count;
     }
 
     /**
@@ -188,7 +223,7 @@ final class Route implements Service {
         Candidate candidate = candidates[place];
         if (candidate == null) {
             candidate = new Candidate(
-                    links.to(subset.ring().get(place)), new PeerScore(subset.worksInShifts(), loop.nanos()));
+                    links.to(subset.ring().get(place)), new PeerScore(subset.worksInShifts(), loop.nanos()), new Probation.Record());
             candidates[place] = candidate;
         }
         return candidate;

@@ -273,6 +273,59 @@ class RpcNodeTest {
     }
 
     @Test
+    void trafficLeavesANodeThatFailsOneCallInThirty() {
+        var reached = new AtomicInteger();
+        serve(
+                cluster.start(Tier.PRICING, 0),
+                (call, done) -> done.accept(
+                        reached.incrementAndGet() % 30 == 0
+                                ? new Reply.Refused(Cause.UNAVAILABLE)
+                                : new Reply.Answer(new byte[0])));
+        serve(cluster.start(Tier.PRICING, 1), ECHO);
+        serve(cluster.start(Tier.PRICING, 2), ECHO);
+        awaitAnswer();
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            int before = reached.get();
+            long until = System.nanoTime() + Duration.ofMillis(1_500).toNanos();
+            int calls = 0;
+            for (; System.nanoTime() - until < 0; calls++) {
+                call(gateway);
+            }
+            return calls > 100 && before > 0 && reached.get() == before;
+        });
+    }
+
+    @Test
+    void aCallThatASilentPeerHoldsEndsBeforeItsDeadlineOnceAnotherAnswers() {
+        var stuck = new CountDownLatch(1);
+        var released = new CompletableFuture<Void>();
+        for (int index = 0; index < 3; index++) {
+            serve(cluster.start(Tier.PRICING, index), (call, done) -> {
+                if (call.body().length > 0) {
+                    stuck.countDown();
+                    released.join();
+                }
+                ECHO.call(call, done);
+            });
+        }
+        awaitAnswer();
+
+        try {
+            var held = CompletableFuture.supplyAsync(
+                    () -> call(gateway, context(gateway, Duration.ofMinutes(5)), new byte[1]));
+            await().until(() -> stuck.getCount() == 0);
+            await().atMost(Duration.ofSeconds(25)).until(() -> {
+                call(gateway, context(gateway, Duration.ofSeconds(1)), new byte[0]);
+                return held.isDone();
+            });
+            assertThat(held.join()).isEqualTo(new Reply.Unknown(Cause.UNAVAILABLE));
+        } finally {
+            released.complete(null);
+        }
+    }
+
+    @Test
     void trafficLeavesANodeThatFailsFastAndReturnsWhenItHeals() {
         var sick = new AtomicInteger(1);
         var reached = new AtomicInteger();

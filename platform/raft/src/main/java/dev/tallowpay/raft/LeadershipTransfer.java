@@ -23,6 +23,9 @@ final class LeadershipTransfer {
 
     private static final int STARVED_FACTOR = 3;
 
+    /** More than one pause can cause. A machine so starved may soon be too far behind to hand over, so it does not wait. */
+    private static final long ACUTE_MARGIN_MICROS = 19_000;
+
     /** Leading may itself be what starves a full machine, and such a slight reason moves it only once in this time. */
     private static final long LEAST_TENURE_MILLIS = 10_000;
 
@@ -115,7 +118,7 @@ final class LeadershipTransfer {
                 notBefore = now + RETRY_MILLIS;
             }
         } else if (now >= notBefore) {
-            faster.filter(feed -> now - notSlowAt >= SLOW_FOR_MILLIS)
+            faster.filter(feed -> now - notSlowAt >= SLOW_FOR_MILLIS || (settled && acute(ownWait, feed)))
                     .or(() ->
                             preferred.filter(feed -> now - preferredUnfitAt >= PREFERRED_FIT_FOR_MILLIS && allAnswer()))
                     .ifPresent(this::begin);
@@ -143,6 +146,10 @@ final class LeadershipTransfer {
     private boolean starved(long oneMicros, long otherMicros, FollowerProgress peer) {
         return oneMicros > STARVED_FACTOR * otherMicros + STARVED_MARGIN_MICROS
                 && member.host().isElsewhere(peer.follower());
+    }
+
+    private boolean acute(long ownMicros, FollowerProgress peer) {
+        return ownMicros > peer.delayMicros() + ACUTE_MARGIN_MICROS && starved(ownMicros, peer.delayMicros(), peer);
     }
 
     private Optional<FollowerProgress> fittest() {

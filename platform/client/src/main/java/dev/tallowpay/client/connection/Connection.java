@@ -27,6 +27,9 @@ public abstract class Connection {
     /** Until then a request is better off waiting, even if its client has moved. */
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** The same for an unfit gateway. One that is only slow has answered most calls by then, and retries would take the spare. */
+    private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long LONGEST_DIAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A caller who has sent so much unheard can afford a PING, and a dial, without waiting for long. */
@@ -314,8 +317,7 @@ public abstract class Connection {
             unheardSince = now;
             owedSince = now;
         }
-        if (owner().shuns(gateway) && now - unheardSince >= LOOK_NANOS) {
-            // A gateway that is only slow has answered by now.
+        if (owner().shuns(gateway) && now - unheardSince >= SHUNNED_NANOS) {
             close();
             return;
         }

@@ -93,6 +93,15 @@ class SingleFaultTest {
     }
 
     @Test
+    void anAcutelyStarvedLeaderDoesNotWait() {
+        group.world().runFor(10_000);
+        leader.starve(24 * MILLIS);
+        group.world().runFor(200);
+
+        assertThat(group.leaders()).hasSize(1).doesNotContain(PREFERRED);
+    }
+
+    @Test
     void starvationThatFollowsTheLeadershipMovesItSeldom() {
         for (int step = 0; step < 300; step++) {
             group.machines().forEach(machine -> machine.starve(machine.is(Raft.State.LEADER) ? 16 * MILLIS : 0));

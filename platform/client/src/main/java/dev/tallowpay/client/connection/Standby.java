@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * this connection. See journal/sick-machines.md.
  *
  * <p>Only a device that starts, or returns from a rest, dials for one. Any other keeps the connection that it leaves at its
- * next {@linkplain Home#draw move}. So a fault causes no dial here.
+ * next {@linkplain Home#draw move}. So a fault causes no dial here, and the dials after one are paid for by calls.
  */
 final class Standby {
     /** Devices that start together dial over this span, and a program that makes one call has ended before it. */
@@ -27,12 +27,25 @@ final class Standby {
     /** With a rest on top, well within the ten minutes for which a gateway keeps a standby. */
     private static final long RENEW_NANOS = TimeUnit.MINUTES.toNanos(4);
 
+    /**
+     * A dial that many devices want at once waits for a random number of calls, up to this. A handshake has the packets
+     * of six, so the return of a third of the fleet adds an eighth.
+     */
+    private static final int MOST_CALLS_PER_DIAL = 16;
+
+    /** A dial that took longer has lost a packet, or queued behind other handshakes. */
+    private static final long CROWDED_NANOS = TimeUnit.MILLISECONDS.toNanos(950);
+
     private static final int ZONES = 3;
 
     private final Connections<?> device;
     private @Nullable Connection spare;
     private int dialsLeft = DIALS;
     private boolean dialDue;
+
+    /** Until a dial that can wait is paid for; negative if none is wanted. */
+    private int callsToDial = -1;
+
     private boolean hasCalled;
     private long calledAt;
 
@@ -66,7 +79,7 @@ final class Standby {
         return connection.equals(spare) && !rested();
     }
 
-    /** Counts a call. Returns {@link #healed} once, since going back may take a dial. */
+    /** Counts a call. Returns {@link #healed} once, when the dial that going back may take is paid for. */
     int called() {
         long now = device.transport.nanos();
         dialsLeft = rested() ? DIALS : dialsLeft;
@@ -79,10 +92,21 @@ final class Standby {
                 ask(spare, watched, watchedName);
             }
         }
+        callsToDial -= callsToDial > 0 ? 1 : 0;
         review();
         int healed = healed();
+        if (healed < 0 || !paidFor()) {
+            return -1;
+        }
         recalled = false;
         return healed;
+    }
+
+    private boolean paidFor() {
+        callsToDial = callsToDial < 0 ? device.transport.random().nextInt(MOST_CALLS_PER_DIAL) : callsToDial;
+        boolean paid = callsToDial == 0;
+        callsToDial = paid ? -1 : callsToDial;
+        return paid;
     }
 
     /** The gateway that the device has left and should go back to, or -1. */
@@ -97,7 +121,9 @@ final class Standby {
             return;
         }
         if (spare == null) {
-            planDial();
+            if (dialsLeft > 0 && !dialDue && (own.dialNanos() <= CROWDED_NANOS || paidFor())) {
+                planDial();
+            }
         } else if (spare.usable()) {
             if (!suits(spare, own) && (dialsLeft > 0 || !canWatch(spare, own))) {
                 drop();

@@ -19,44 +19,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** One device and six gateways in three zones, in simulated time. */
 @ParameterizedClass
 @MethodSource("seeds")
-class StandbyConnectionTest implements Transport<StandbyConnectionTest.Line> {
-    private static final long MILLI = 1_000_000;
-    private static final int GATEWAYS = 6;
-
-    private record Task(long at, long order, Runnable run) {}
-
-    private final PriorityQueue<Task> tasks =
-            new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
-    private final List<Line> lines = new ArrayList<>();
-    private final Set<Integer> unfit = new HashSet<>();
-    private final Set<Integer> silent = new HashSet<>();
-    private final Random random;
-    private final Connections<Line> device;
-    private IntUnaryOperator names = gateway -> StandbySetting.name(gateway, 1 + gateway % 3);
-    private long now;
-    private long order;
-    private int questions;
-
-    /** Whether it moves when its stay is over. */
-    private boolean roams;
-
-    private int first;
-
+class StandbyConnectionTest extends SimulatedDevice {
     StandbyConnectionTest(long seed) {
-        random = new Random(seed * 0x9e3779b97f4a7c15L);
-        first = random.nextInt(GATEWAYS);
-        device = new Connections<>(this, new Home(GATEWAYS, random, this::draw, 0));
+        super(seed);
     }
 
     static LongStream seeds() {
         return LongStream.range(0, 20);
-    }
-
-    private int draw() {
-        return roams ? random.nextInt(GATEWAYS) : lines.isEmpty() ? first : home();
     }
 
     @Test
@@ -96,13 +67,15 @@ class StandbyConnectionTest implements Transport<StandbyConnectionTest.Line> {
         assertThat(lines).hasSize(2);
 
         judge(first, false);
-        assertThat(call().gateway()).as("no call waits for the return").isNotEqualTo(first);
+        for (int i = 0; i < 16; i++) {
+            assertThat(call().dialedFor).as("no call waits for the return").isFalse();
+        }
         assertThat(call().gateway()).isEqualTo(first);
         assertThat(open()).hasSize(2);
     }
 
     @Test
-    void aCallThatASilentGatewayHoldsGoesOnWithinTwoSeconds() {
+    void aCallThatASilentGatewayHoldsGoesOnAfterTwoSeconds() {
         Line own = settle();
         silent.add(first);
         call();
@@ -182,156 +155,5 @@ class StandbyConnectionTest implements Transport<StandbyConnectionTest.Line> {
 
         settle();
         assertThat(open()).hasSize(2);
-    }
-
-    private Line settle() {
-        Line own = call();
-        pass(10_000);
-        return own;
-    }
-
-    /** And lets a second pass. */
-    private Line call() {
-        Line line = device.to(device.start(0).gateway());
-        line.whenDialed(how -> line.request());
-        pass(1_000);
-        return line;
-    }
-
-    private int home() {
-        return device.home().gateway();
-    }
-
-    private Stream<Line> open() {
-        return lines.stream().filter(line -> !line.closed);
-    }
-
-    private void judge(int gateway, boolean isUnfit) {
-        assertThat(isUnfit ? unfit.add(gateway) : unfit.remove(gateway)).isTrue();
-        List.copyOf(lines).forEach(Line::tellNews);
-        pass(10);
-    }
-
-    private void pass(long millis) {
-        long until = now + millis * MILLI;
-        while (!tasks.isEmpty() && tasks.element().at() <= until) {
-            Task task = tasks.remove();
-            now = task.at();
-            task.run().run();
-        }
-        now = until;
-    }
-
-    @Override
-    public int gateways() {
-        return GATEWAYS;
-    }
-
-    @Override
-    public Line dial(int gateway) {
-        var line = new Line(gateway);
-        lines.add(line);
-        line.reply(line::open);
-        return line;
-    }
-
-    @Override
-    public void after(long nanos, Runnable task) {
-        tasks.add(new Task(now + nanos, order++, task));
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return random;
-    }
-
-    @Override
-    public long nanos() {
-        return now;
-    }
-
-    /** Both ends of a connection. */
-    final class Line extends Connection {
-        int watched;
-        boolean closed;
-        boolean forgotten;
-        private boolean told;
-        private boolean leaving;
-        private int requests;
-
-        Line(int gateway) {
-            super(gateway);
-        }
-
-        void open() {
-            heardSettings(Map.of(StandbySetting.NAME, (long) names.applyAsInt(gateway())));
-            dialed(Dial.OPENED);
-        }
-
-        void reply(Runnable frame) {
-            after(MILLI, () -> {
-                if (!closed && !forgotten && !silent.contains(gateway())) {
-                    heard();
-                    frame.run();
-                }
-            });
-        }
-
-        void request() {
-            sent();
-            requests++;
-            reply(() -> {
-                if (--requests == 0 && leaving) {
-                    close();
-                }
-            });
-        }
-
-        void tellNews() {
-            if (watched != 0 && told != unfit.contains(StandbySetting.index(watched))) {
-                told = !told;
-                int news = told ? watched : 0;
-                reply(() -> heardSettings(Map.of(StandbySetting.UNFIT, (long) news)));
-            }
-        }
-
-        @Override
-        protected void askForNews(int gatewayName) {
-            questions++;
-            watched = gatewayName;
-            told = false;
-            reply(this::tellNews);
-        }
-
-        @Override
-        protected int capacity() {
-            return 100;
-        }
-
-        @Override
-        protected int underWay() {
-            return requests;
-        }
-
-        @Override
-        protected boolean ping() {
-            reply(() -> {});
-            return true;
-        }
-
-        @Override
-        protected void closeWhenIdle() {
-            leaving = true;
-            if (requests == 0) {
-                close();
-            }
-        }
-
-        @Override
-        protected void close() {
-            closed = true;
-            dialed(Dial.TIMED_OUT);
-            ended();
-        }
     }
 }

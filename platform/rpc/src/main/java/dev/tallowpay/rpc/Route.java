@@ -223,7 +223,9 @@ final class Route implements Service {
         Candidate candidate = candidates[place];
         if (candidate == null) {
             candidate = new Candidate(
-                    links.to(subset.ring().get(place)), new PeerScore(subset.worksInShifts(), loop.nanos()), new Probation.Record());
+                    links.to(subset.ring().get(place)),
+                    new PeerScore(subset.worksInShifts(), loop.nanos()),
+                    new Probation.Record());
             candidates[place] = candidate;
         }
         return candidate;

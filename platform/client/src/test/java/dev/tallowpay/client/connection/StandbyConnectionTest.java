@@ -3,18 +3,7 @@ package dev.tallowpay.client.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.overload.StandbySetting;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Random;
-import java.util.Set;
-import java.util.function.IntUnaryOperator;
-import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;

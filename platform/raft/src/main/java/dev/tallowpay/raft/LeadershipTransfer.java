@@ -23,8 +23,11 @@ final class LeadershipTransfer {
 
     private static final int STARVED_FACTOR = 3;
 
-    /** More than one pause can cause. A machine so starved may soon be too far behind to hand over, so it does not wait. */
+    /** More than one pause can cause. A machine so starved may soon be too far behind to hand over, so it hurries. */
     private static final long ACUTE_MARGIN_MICROS = 19_000;
+
+    /** In this time the followers have said whether they are as starved. One tick that is so late takes it. */
+    private static final long ACUTE_FOR_MILLIS = 100;
 
     /** Leading may itself be what starves a full machine, and such a slight reason moves it only once in this time. */
     private static final long LEAST_TENURE_MILLIS = 10_000;
@@ -118,7 +121,8 @@ final class LeadershipTransfer {
                 notBefore = now + RETRY_MILLIS;
             }
         } else if (now >= notBefore) {
-            faster.filter(feed -> now - notSlowAt >= SLOW_FOR_MILLIS || (settled && acute(ownWait, feed)))
+            faster.filter(feed -> now - notSlowAt >= SLOW_FOR_MILLIS
+                            || (settled && now - notSlowAt >= ACUTE_FOR_MILLIS && acute(ownWait, feed)))
                     .or(() ->
                             preferred.filter(feed -> now - preferredUnfitAt >= PREFERRED_FIT_FOR_MILLIS && allAnswer()))
                     .ifPresent(this::begin);

@@ -31,7 +31,7 @@ final class Probation {
     private static final long TRUCE_NANOS = Duration.ofSeconds(30).toNanos();
 
     /** One peer's conduct. */
-    static final class Record {
+    static final class Conduct {
         private long periodFrom;
         private int calls;
         private int waits;
@@ -66,7 +66,7 @@ final class Probation {
     }
 
     /** The last to have been banned, until it has done well again. */
-    private @Nullable Record banned;
+    private @Nullable Conduct banned;
 
     private long bannedUntil;
     private long truceUntil;
@@ -76,12 +76,12 @@ final class Probation {
         truceUntil = now;
     }
 
-    boolean bans(Record peer, long now) {
+    boolean bans(Conduct peer, long now) {
         return peer.equals(banned) && now - bannedUntil < 0;
     }
 
     /** @param unreadNanos how long the call waited for the peer to read it */
-    void record(Record peer, Reply reply, long unreadNanos, long now) {
+    void record(Conduct peer, Reply reply, long unreadNanos, long now) {
         if (bans(peer, now) || !peer.count(unreadNanos > LONG_WAIT_NANOS, isFailure(reply), now)) {
             return;
         }

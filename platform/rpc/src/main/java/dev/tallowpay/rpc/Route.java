@@ -36,7 +36,7 @@ final class Route implements Service {
 
     private static final long LOOK_FOR_GONE_NANOS = GONE_NANOS / 10;
 
-    private record Candidate(Link link, PeerScore score, Probation.Record conduct) {
+    private record Candidate(Link link, PeerScore score, Probation.Conduct conduct) {
         boolean newAndFull(long now) {
             Outgoing connection = link.open();
             return connection != null
@@ -225,7 +225,7 @@ final class Route implements Service {
             candidate = new Candidate(
                     links.to(subset.ring().get(place)),
                     new PeerScore(subset.worksInShifts(), loop.nanos()),
-                    new Probation.Record());
+                    new Probation.Conduct());
             candidates[place] = candidate;
         }
         return candidate;

@@ -16,7 +16,7 @@ class ProbationTest {
     private static final Reply ANSWER = new Reply.Answer(new byte[0]);
 
     private final Probation probation = new Probation(0);
-    private final List<Probation.Record> peers = List.of(new Probation.Record(), new Probation.Record());
+    private final List<Probation.Conduct> peers = List.of(new Probation.Conduct(), new Probation.Conduct());
     private final double[] failing = new double[2];
     private final boolean[] halved = new boolean[2];
     private final SplittableRandom random;

@@ -93,10 +93,10 @@ class SingleFaultTest {
     }
 
     @Test
-    void anAcutelyStarvedLeaderDoesNotWait() {
+    void anAcutelyStarvedLeaderHandsOverSooner() {
         group.world().runFor(10_000);
         leader.starve(24 * MILLIS);
-        group.world().runFor(200);
+        group.world().runFor(300);
 
         assertThat(group.leaders()).hasSize(1).doesNotContain(PREFERRED);
     }

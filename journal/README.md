@@ -62,6 +62,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 ## The library and the client
 
+- [Leaving a sick machine](sick-machines.md): one verdict, and a standby connection to hear it on.
 - [Adapters](library-adapters.md): the design in other people's services.
 - [Inferred shares](inferred-shares.md): sharing a queue that nobody reports.
 - [The onset of an overload](overload-onset.md): cutting an inferred queue in its first 100 ms, and why that was not kept.

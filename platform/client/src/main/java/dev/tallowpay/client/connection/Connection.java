@@ -226,6 +226,10 @@ public abstract class Connection {
         return name;
     }
 
+    final boolean busy() {
+        return unheard >= MANY_UNHEARD;
+    }
+
     /** Whether a request could leave on it now. */
     final boolean usable() {
         return state == State.OPEN && !retired && capacity() > 0;

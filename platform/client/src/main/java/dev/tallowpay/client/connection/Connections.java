@@ -13,6 +13,12 @@ public final class Connections<C extends Connection> {
     /** See {@link #rest}. */
     public static final long RESTLESS = 0;
 
+    /**
+     * The packets of a gateway's loss can fill the link, and TCP's backoff then looks like silence. Dials for it would keep
+     * the link full for good. So a device that has just lost a gateway, and calls seldom, waits this much longer.
+     */
+    private static final int SILENT_SECONDS_AFTER_A_LOSS = 64;
+
     final Transport<C> transport;
     final Unanswered unanswered = new Unanswered();
     final Standby standby;
@@ -184,7 +190,13 @@ public final class Connections<C extends Connection> {
             connection.retire();
         } else if (successor == null && Integer.bitCount(++silentSeconds) == 1) {
             // The wait after a dial that fails doubles.
-            dialSuccessor(home.another(), true);
+            int refuge = standby.refugeOr(home.gateway());
+            if (refuge != home.gateway()) {
+                approach(refuge);
+                fleeing = true;
+            } else if (connection.busy() || !standby.justLost() || silentSeconds >= SILENT_SECONDS_AFTER_A_LOSS) {
+                dialSuccessor(home.another(), true);
+            }
         }
     }
 
@@ -200,8 +212,10 @@ public final class Connections<C extends Connection> {
 
     private void giveUpSuccessor(Connection needless) {
         successor = null;
-        needless.retire();
-        needless.close();
+        if (!standby.holds(needless)) {
+            needless.retire();
+            needless.close();
+        }
     }
 
     boolean isSuccessor(Connection connection) {

@@ -46,6 +46,8 @@ final class Standby {
     /** Until a dial that can wait is paid for; negative if none is wanted. */
     private int callsToDial = -1;
 
+    private boolean hasLost;
+    private long lostAt;
     private boolean hasCalled;
     private long calledAt;
 
@@ -72,6 +74,16 @@ final class Standby {
     /** The gateway that the device could move to without a dial, or else the fallback. */
     int refugeOr(int fallback) {
         return spare != null && spare.usable() && !away() ? spare.gateway() : fallback;
+    }
+
+    /** Whether it has lately lost its standby, or moved to it. */
+    boolean justLost() {
+        return hasLost && device.transport.nanos() - lostAt < RENEW_NANOS;
+    }
+
+    private void noteLoss() {
+        hasLost = true;
+        lostAt = device.transport.nanos();
     }
 
     /** Whether the connection is worth keeping although it is idle. */
@@ -158,6 +170,7 @@ final class Standby {
         unfit = name != 0;
         recalled = !unfit;
         if (unfit && device.home().gateway() == watched) {
+            noteLoss();
             device.home().moveTo(by.gateway());
         }
     }
@@ -167,11 +180,13 @@ final class Standby {
         int home = device.home().gateway();
         if (connection.equals(spare)) {
             dialsLeft = 0;
+            noteLoss();
             forget();
         } else if (connection.gateway() == home && !connection.retired() && device.openTo(home) == null) {
             if (rested()) {
                 drop();
             } else if (refugeOr(home) != home) {
+                noteLoss();
                 device.home().moveTo(refugeOr(home));
             }
         }

@@ -78,6 +78,30 @@ class StandbyConnectionTest extends SimulatedDevice {
     }
 
     @Test
+    void aSilenceThatOnlyTheDeviceMeetsMovesItToItsStandbyWithoutADial() {
+        settle();
+        silent.add(first);
+        call();
+        pass(15_000);
+
+        assertThat(home()).isNotEqualTo(first);
+        assertThat(lines).hasSize(2);
+    }
+
+    @Test
+    void justAfterALossOnlyALongSilenceIsWorthADial() {
+        settle();
+        lines.get(1).close();
+        silent.add(first);
+        call();
+        pass(70_000);
+        assertThat(lines).hasSize(2);
+
+        pass(10_000);
+        assertThat(home()).isNotEqualTo(first);
+    }
+
+    @Test
     void aLostStandbyCostsNoDialAndIsReplacedByTheNextMove() {
         settle();
         lines.get(1).close();

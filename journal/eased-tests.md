@@ -56,6 +56,21 @@ A second reader, who wrote none of these changes, read each change to a test, si
 | An expected failure of `HealthyDaysTest` has another seed | Stricter: the first seed is cured, and must now pass. |
 | Seven scripts of fixed bugs are deleted | Each has a Java test. That of a restore before `accept-loss` checks only the choice of the cut, so the script was run once more on real nodes. It held with either group behind. |
 
+## Tests that changed after 0.5.1
+
+This is a model-run second reading of each change to an existing test or script since 309f02a3. The model wrote none of them, and judged from the diffs. Those not listed follow a renamed method, or only add cases.
+
+| Change | Verdict |
+|---|---|
+| `BalancerRulesTest`'s frozen gateway was an expected failure | Stricter: it requires the cure, and a request that reached that gateway would hang for an hour. But its check that no round follows the longest deadline was **dropped, and is restored** as a test of its own, with the old times. |
+| `HealthyDaysTest`'s polls were an expected failure | Stricter: that seed and two others must lose nothing. |
+| A planted bug of `RecoverySimulationTest` is reworded | As strict. It switches off the same rule, and leaves the new one beside it on. |
+| `RolledBackShardTest` counts its keys, and no longer makes them from the balance | As strict: each is still new. That read is now refused, which the test also requires. |
+| `BlockedDiskTest` slows a batch of searches | As strict: still 200 µs for each command, with the same flood and the same blocked fetches. |
+| `RepairTest`, the audit and the scripts give `stop` its `--force` | As strict: that is what `stop` did before. `OnCallTest` has the refusal. |
+| The script `ops-no-backup-in-another-archive` is deleted | Its bug is fixed, and `BackupBesideALossTest` makes both restores on real nodes. It reads back the price and not the key, and waits for a cut in place of 15 s. |
+| The drills' devices keep a standby connection | They follow the client. No limit changed. So drills with three or more gateways no longer show callers that have no standby. |
+
 ## Where the documents disagreed
 
 | Topic | Settled |

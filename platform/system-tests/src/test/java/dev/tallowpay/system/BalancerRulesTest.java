@@ -263,6 +263,31 @@ class BalancerRulesTest {
     }
 
     @Test
+    void noRoundFollowsTheLongestDeadline() throws Exception {
+        var frozen = new ServerSocket(0, 4 * KEYS, InetAddress.getLoopbackAddress());
+        sockets.add(frozen);
+        String address = "127.0.0.1:" + frozen.getLocalPort();
+        try (Nginx nginx = Nginx.start(
+                dir,
+                List.of(gateway(answering(201, "applied")), address),
+                "log_format tries $upstream_addr; access_log tries.log tries;",
+                text -> text.replace("read_timeout 32s", "read_timeout 5s")
+                        .replace("connect_timeout 500ms", "connect_timeout 5s")
+                        .replace("~^[12]?[0-9][.]", "~^[0-3][.]")
+                        .replace("mirror /.probe;", "")
+                        .replace("fail_timeout=1s", "fail_timeout=1h"))) {
+            for (int i = 0; i < KEYS; i++) {
+                leaveAtOnce(nginx.url());
+            }
+
+            for (int i = 0; i < KEYS; i++) {
+                assertThat(roundsOfRequest(i)).hasSize(1);
+            }
+            assertThat(Files.readAllLines(dir.resolve("tries.log"))).contains(address);
+        }
+    }
+
+    @Test
     void aGatewayThatIsFoundUnfitLosesItsShareUnlessAllAre() throws Exception {
         Set<String> unfit = ConcurrentHashMap.newKeySet();
         var probes = new CopyOnWriteArrayList<String>();

@@ -19,7 +19,10 @@ The machine is virtual, with 32 AMD EPYC cores. The nodes have 24 and the genera
 The observer takes 0.3 of the generator's cores. With tracing on, every request passes a proxy in its gateway. Its frames are 2% of that tier's profile.
 
 **The limit.** A skeleton of three relays and three replicas took 12.7 CPU-µs a request, and a gateway's HTTP, JSON and token take 5.3 in `bench/gateway/run`. That makes an estimated floor of 18 µs, or 1.3 million a second on 24 cores.
-The disk writes 2.1 to 2.8 GB/s (`dd`, direct).
+The disk writes 2.1 to 2.8 GB/s in bursts of 4 GB (`dd`, direct).
+
+**A new virtual machine's first run is slow.** In five of them, it waited 55 to 525 s for the host's CPUs, and each time longer than any later run. We suspect the first touch of the machine's memory.
+Filling the memory once beforehand left 4, 32 and 252 s. The table of 0.5.1 is from a first run without that, and those of later commits are not.
 
 ## 0.5.1 (309f02a3)
 
@@ -71,7 +74,7 @@ At 160,000 it was 0.8 on merging (0.3). All three replicas do these at the same 
 | Data in memory | 29 to 45 | 54 to 146 |
 | Seals, flushes, merges and C2 only on idle cores (`chrt --idle`) | 36 to 98 | 118 to 207 |
 
-Only the first of these runs lost over 0.1 cores to the host, so the table flatters every change.
+Only the first of these runs lost over 0.1 cores to the host, so the table flatters every change. A repeat without change, which lost 0.7 to 1.2, gave 44 to 220 and 49 to 231, at 113 and 99 CPU-µs.
 
 | Gateways, pricing, ledgers, stores | Good at 200,000 | Cores stolen |
 |---|--:|--:|
@@ -80,4 +83,56 @@ Only the first of these runs lost over 0.1 cores to the host, so the table flatt
 | 4, 2, 2, 9 | 75% | 4.3 |
 | 5, 2, 2, 12 | 96% | 0.2 |
 
-These do not rank the shapes. Besides the steal, the disk stalled at times, with syncs of 100 to 530 ms. We guessed at a cap on its bandwidth, and `dd` found none.
+These do not rank the shapes. Besides the steal, the disk stalled at times, with syncs of 100 to 530 ms.
+
+## After the flat store (131fdef2)
+
+| Offered a second | 250,000 | 290,000 | 330,000 |
+|---|--:|--:|--:|
+| Good | 100% | 100% | 93% |
+| CPU-µs; times the floor | 65; 3.6 | 61; 3.4 | 63; 3.5 |
+| Gateway; pricing; ledger; store | 17; 5.6; 5.5; 36 | 17; 5.2; 5.2; 34 | 19; 5.2; 5.1; 33 |
+| Cores busy: nodes; generator; stolen by the host | 16.6; 3.6; 0.04 | 18.0; 3.8; 0.04 | 19.6; 4.4; 0.04 |
+| p50, ms | 19 | 26 | 120 |
+| p99 of the best and worst 2 s | 30 to 291 | 40 to 61 | 124 to 582 |
+| Typical request: gateway; pricing; ledger; store | 4.2; 3.6; 2.7; 7.1 | 5.1; 4.4; 3.3; 8.7 | 16; 10; 9; 37 |
+| Mean of the slowest 1%, likewise | 16; 38; 18; 190 | 9; 11; 9; 24 | 32; 32; 45; 386 |
+| Of that, with the group's leader paused | 8 | 1 | 23 |
+| Median and worst node's p99: gateway | 26, 32 | 12, 14 | 71, 83 |
+| Pricing | 25, 49 | 11, 12 | 60, 124 |
+| Ledger | 20, 30 | 9, 10 | 55, 84 |
+| Store | 135, 205 | 23, 23 | 315, 358 |
+| A leader's syncs a second; p50; p99; longest | 222; 0.8; 8; 90 | 184; 0.9; 7; 13 | 83; 1.4; 68; 114 |
+| MB/s to the disk | 590 | 654 | 722 |
+
+At 290,000 the store's 34 µs are applying 12.3, the loop 7.2, seals 6.2, flushes and their merges 2.8, the log and its zeros 2.2, compiling 1.5 and index merges 0.9. Percent of each thread's time:
+
+| Thread | Computing | Sockets | Other kernel | On disk | No core | Asleep |
+|---|--:|--:|--:|--:|--:|--:|
+| Generator | 35 | 3 | 2 | 0 | 2 | 58 |
+| Gateway | 67 | 5 | 1 | 0 | 1 | 25 |
+| Pricing | 42 | 4 | 2 | 0 | 3 | 49 |
+| Ledger | 42 | 4 | 1 | 0 | 3 | 50 |
+| Leader's loop | 45 | 4 | 2 | 0 | 6 | 43 |
+| Leader's log | 2 | 0 | 3 | 12 | 16 | 67 |
+| Leader's apply | 43 | 0 | 1 | 0 | 3 | 53 |
+| Follower's apply | 37 | 0 | 1 | 0 | 3 | 60 |
+
+**Collections no longer make the tail.** During the slowest 1% at 290,000, their group spent 0.6 cores on flushing (usually 0.2) and 0.6 on merging indexes (0.1). Idle cores fell from 6 to 3, and the request's threads waited for one almost three times as much as usual.
+The slowest at the other two rates came with syncs of about 100 ms.
+
+| On 5847cb2d, at 290,000 | CPU-µs | Good | p99 by 2 s |
+|---|--:|--:|--:|
+| 6, 3, 3, 9 | 67 | 100% | 68 to 116 |
+| 8, 3, 3, 9 | 67 | 100% | 50 to 124 |
+| 8, 4, 3, 6 | 65 | 99% | 78 to 122 |
+| 7, 3, 3, 9, on 131fdef2 | 64 | 95% | 55 to 377 |
+
+No shape wins, so `compact` stays.
+
+## What stands in the way of 600,000
+
+1. **The sum of CPU.** The p99 passes 50 ms at about 18 of 24 cores, so the target needs 30 µs. The gateway, pricing and the ledger alone take 27, and nine tenths of that is outside the kernel.
+2. **The disk.** A checkout writes 2.3 KB over three replicas. Over a quarter is zeros ahead of the log. The target would take 1.4 GB/s, and syncs already stall at times near half of that. We did not find why.
+3. **Overload costs goodput.** On 5847cb2d, 290,000 were all served, and 263,000 of 330,000. Calls in flight lengthen the pauses again, and refusals take the gateways' CPU.
+4. **The generator** takes 11 µs a request, so its 8 cores would be 85% busy.

@@ -30,9 +30,9 @@ The excess is refused before admission, so it books no slots and earns no spare.
 
 The mark is a field of the host in the control group's state, and its leader decides whether the cluster can do without the host. A key in the topology would have made each drain an `apply`, which also evens out the replicas.
 
-- At first it only changed the groups' preferred leaders. That took 32 s, since a leader waits that long before it hands over for balance, and it never does while a voter is silent. A drained replica now also counts as hampered.
+- At first it only changed the groups' preferred leaders. That took 32 s, since a leader waits that long before it hands over for balance, and it never does while a voter is silent. A drained replica now also counts as hampered, and the command took 4 to 4.5 s.
 - A group votes out a replica that is down, so `ReplicaVotedOut` needed the same excuse as the other alerts.
-- Three hosts were drained, stopped and started in turn. 19 of 7,910 checkouts were refused at their one attempt. 18 of those met a ceiling, which began when the callers, who gave no dates, had left the first gateway. It has not been run near capacity.
+- Three hosts were drained, stopped and started in turn. 19 of 7,910 checkouts were refused at their one attempt. 18 of those met a ceiling, which began when the callers, who gave no dates, had left the first gateway. A second run, beside other work on the machine, failed 16 of 2,430 with 503 or 504; the starting nodes shared its two cores, but the cause was not traced. It has not been run near capacity, or with callers who retry.
 
 ## The log of stalls
 

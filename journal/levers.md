@@ -24,7 +24,7 @@ A sample is taken on arrival. At the answer it would miss the requests that wait
 With a limit of 20, a flood over three gateways got 18 to 22 a second from 4 s after `apply` was typed. The others' median was 12 ms in the flood, and 7 ms with the limit.
 In a bare loop, sampling and the check take 3 to 5 ns a request, and 10 to 13 ns once some caller has a limit.
 
-The excess is refused before admission, so it books no slots and earns no spare. Gateways of 0.5.1 would fail on the new topic of the broadcast, so `apply` refuses limits while one answers.
+The excess is refused before admission, so it books no slots and earns no spare. `apply` refuses limits while a gateway of 0.5.1 answers. That was first the only guard, but one that was down then, or came back, would have crashed on a new topic of the broadcast. So the counts go as reports in a format that it passes over.
 
 ## `drain`
 

@@ -28,12 +28,18 @@ final class Broadcast {
         /** These two go from one gateway to another: see {@link RefusalCopy}. */
         PART_WANTED,
         PART,
-        /** What callers with a limit have been let in with. Releases that lack this topic cannot be given limits. */
+        /** What callers with a limit have been let in with. See {@link #QUOTAS_MARK}. */
         QUOTAS
     }
 
     /** A message's first byte. One with another is ignored. Earlier releases used 0 to 7, and take this for a harmless notice. */
     private static final byte FORMAT = 5;
+
+    /**
+     * Release 0.5 fails on a topic that it does not know, but passes over a report in another format. So news of quotas
+     * goes as a report that begins with this.
+     */
+    private static final byte QUOTAS_MARK = 'Q';
 
     static final Duration URGENT = Duration.ofMillis(10);
 
@@ -87,11 +93,13 @@ final class Broadcast {
     }
 
     private byte[] item(long itemId, Topic topic, ByteBuffer news) {
-        return ByteBuffer.allocate(HEAD_BYTES + news.remaining())
+        byte[] mark = topic == Topic.QUOTAS ? new byte[] {QUOTAS_MARK} : new byte[0];
+        return ByteBuffer.allocate(HEAD_BYTES + mark.length + news.remaining())
                 .putInt(node.self().index())
                 .putLong(itemId)
-                .put((byte) topic.ordinal())
-                .putInt(news.remaining())
+                .put((byte) (topic == Topic.QUOTAS ? Topic.REPORT : topic).ordinal())
+                .putInt(mark.length + news.remaining())
+                .put(mark)
                 .put(news)
                 .array();
     }
@@ -123,7 +131,12 @@ final class Broadcast {
             long itemId = items.getLong();
             Topic topic = Topic.values()[items.get()];
             int length = items.getInt();
+            ByteBuffer news = items.slice(items.position(), length);
             items.position(items.position() + length);
+            if (topic == Topic.REPORT && length > 0 && news.get(0) == QUOTAS_MARK) {
+                topic = Topic.QUOTAS;
+                news.position(1);
+            }
             boolean forAll = topic != Topic.PART_WANTED && topic != Topic.PART;
             if (forAll && origin == from.index() && !grid.singleRow()) {
                 onward.write(message, start, HEAD_BYTES + length);
@@ -132,7 +145,7 @@ final class Broadcast {
                 }
             }
             if (!forAll || isNew(origin, itemId)) {
-                requireNonNull(listeners.get(topic)).accept(from, items.slice(start + HEAD_BYTES, length));
+                requireNonNull(listeners.get(topic)).accept(from, news);
             }
         }
     }

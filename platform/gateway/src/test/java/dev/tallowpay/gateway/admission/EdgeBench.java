@@ -51,6 +51,8 @@ final class EdgeBench {
 
     long messages;
 
+    Consumer<byte[]> wiretap = _ -> {};
+
     Service pricing = (call, done) -> {
         forwarded[(int) (nanos() * 10 / SECOND)] += down ? 0 : 1;
         done.accept(down ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(new byte[0]));
@@ -275,6 +277,7 @@ final class EdgeBench {
         public boolean send(Peer to, byte[] message) {
             newsBytes += message.length;
             messages++;
+            wiretap.accept(message);
             Gateway reader = gateways.get(to.index());
             reader.after(Duration.ofMillis(1), () -> reader.receiver.accept(self, message));
             return true;

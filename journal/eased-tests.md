@@ -69,7 +69,8 @@ This is a model-run second reading of each change to an existing test or script 
 | `BlockedDiskTest` slows a batch of searches | As strict: still 200 µs for each command, with the same flood and the same blocked fetches. |
 | `RepairTest`, the audit and the scripts give `stop` its `--force` | As strict: that is what `stop` did before. `OnCallTest` has the refusal. |
 | The script `ops-no-backup-in-another-archive` is deleted | Its bug is fixed, and `BackupBesideALossTest` makes both restores on real nodes. It reads back the price and not the key, and waits for a cut in place of 15 s. |
-| The drills' devices keep a standby connection | They follow the client. No limit changed. So drills with three or more gateways no longer show callers that have no standby. |
+| The recorded incidents, new since then, first wanted the scaling signal within 20% of the load, and [failed](alerts.md#wrong-guesses) | **Eased, and restored in part.** Moving by under 10% would pass any wrong constant. It must again stay above 80% of the load, and be within 20% once the faults are over. During them it is 37% too high, and the manual says that it can be. |
+| The drills' devices keep a standby connection | They follow the client. No limit changed. So drills with three or more gateways no longer show callers that have no standby, and nor does `load-silent-gateway-holds-devices`. |
 
 ## Where the documents disagreed
 

@@ -75,18 +75,23 @@ tests:
       - {"expr": "group(ALERTS{alertname=\"PaymentsDown\", alertstate=\"firing\"})", "eval_time": "291s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "group by (tier) (tier:tallowpay_suspect)", "eval_time": "291s", "exp_samples": [{"labels": "{tier=\"ledger\"}", "value": 1}]}
       - {"expr": "group(max(max_over_time(tier:tallowpay_demand:rate1m[105s]) / min_over_time(tier:tallowpay_demand:rate1m[105s])) < 1.1)", "eval_time": "351s", "exp_samples": [{"labels": "{}", "value": 1}]}
+      - {"expr": "group(min(min_over_time(tier:tallowpay_demand:rate1m[105s])) > 32.0)", "eval_time": "351s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "ALERTS{severity=\"page\", alertstate=\"firing\", alertname!~\"StoreDisk.*\"}", "eval_time": "351s", "exp_samples": []}
       - {"expr": "group(ALERTS{alertname=\"PaymentsDown\", alertstate=\"firing\"})", "eval_time": "396s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "group by (tier) (tier:tallowpay_suspect)", "eval_time": "396s", "exp_samples": [{"labels": "{tier=\"pricing\"}", "value": 1}]}
       - {"expr": "group(max(max_over_time(tier:tallowpay_demand:rate1m[105s]) / min_over_time(tier:tallowpay_demand:rate1m[105s])) < 1.1)", "eval_time": "456s", "exp_samples": [{"labels": "{}", "value": 1}]}
+      - {"expr": "group(min(min_over_time(tier:tallowpay_demand:rate1m[105s])) > 32.0)", "eval_time": "456s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "ALERTS{severity=\"page\", alertstate=\"firing\", alertname!~\"StoreDisk.*\"}", "eval_time": "456s", "exp_samples": []}
       - {"expr": "group(ALERTS{alertname=\"ShardWithoutLeader\", alertstate=\"firing\"})", "eval_time": "502s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "group by (tier) (tier:tallowpay_suspect)", "eval_time": "502s", "exp_samples": [{"labels": "{tier=\"store\"}", "value": 1}]}
       - {"expr": "group(max(max_over_time(tier:tallowpay_demand:rate1m[105s]) / min_over_time(tier:tallowpay_demand:rate1m[105s])) < 1.1)", "eval_time": "562s", "exp_samples": [{"labels": "{}", "value": 1}]}
+      - {"expr": "group(min(min_over_time(tier:tallowpay_demand:rate1m[105s])) > 32.0)", "eval_time": "562s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "ALERTS{severity=\"page\", alertstate=\"firing\", alertname!~\"StoreDisk.*\"}", "eval_time": "562s", "exp_samples": []}
       - {"expr": "group(ALERTS{alertname=\"NoGateway\", alertstate=\"firing\"})", "eval_time": "607s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "group by (tier) (tier:tallowpay_suspect)", "eval_time": "607s", "exp_samples": [{"labels": "{tier=\"gateway\"}", "value": 1}]}
       - {"expr": "group(max(max_over_time(tier:tallowpay_demand:rate1m[105s]) / min_over_time(tier:tallowpay_demand:rate1m[105s])) < 1.1)", "eval_time": "667s", "exp_samples": [{"labels": "{}", "value": 1}]}
+      - {"expr": "group(min(min_over_time(tier:tallowpay_demand:rate1m[105s])) > 32.0)", "eval_time": "667s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "ALERTS{severity=\"page\", alertstate=\"firing\", alertname!~\"StoreDisk.*\"}", "eval_time": "667s", "exp_samples": []}
       - {"expr": "group(ALERTS{alertname=\"BackupBehind\", alertstate=\"firing\"})", "eval_time": "742s", "exp_samples": [{"labels": "{}", "value": 1}]}
+      - {"expr": "group(max(abs(tier:tallowpay_demand:rate1m - 40)) < 8.0)", "eval_time": "742s", "exp_samples": [{"labels": "{}", "value": 1}]}
       - {"expr": "group(ALERTS{alertname=\"TokensRejected\", alertstate=\"firing\"})", "eval_time": "848s", "exp_samples": [{"labels": "{}", "value": 1}]}

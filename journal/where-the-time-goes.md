@@ -21,8 +21,8 @@ The observer takes 0.3 of the generator's cores. With tracing on, every request 
 **The limit.** A skeleton of three relays and three replicas took 12.7 CPU-µs a request, and a gateway's HTTP, JSON and token take 5.3 in `bench/gateway/run`. That makes an estimated floor of 18 µs, or 1.3 million a second on 24 cores.
 The disk writes 2.1 to 2.8 GB/s in bursts of 4 GB (`dd`, direct).
 
-**A new virtual machine's first run is slow.** In five of them, it waited 55 to 525 s for the host's CPUs, and each time longer than any later run. We suspect the first touch of the machine's memory.
-Filling the memory once beforehand left 4, 32 and 252 s. The table of 0.5.1 is from a first run without that, and those of later commits are not.
+**A new virtual machine's first run is slow.** In four of them, it waited 55 to 525 s for the host's CPUs, and each time longer than any later run. We suspect the first touch of the machine's memory.
+Filling the memory once beforehand left 4, 32, 64 and 252 s, so it is no sure cure. The table of 0.5.1 is from a first run without that, and those of later commits are not.
 
 ## 0.5.1 (309f02a3)
 
@@ -128,7 +128,8 @@ The slowest at the other two rates came with syncs of about 100 ms.
 | 8, 4, 3, 6 | 65 | 99% | 78 to 122 |
 | 7, 3, 3, 9, on 131fdef2 | 64 | 95% | 55 to 377 |
 
-No shape wins, so `compact` stays.
+With the data in memory, 386f306c served 98.8% of 340,000 on 6 gateways, whose loops were 90% busy, and 99.4% on 8. The p99s were 159 to 398 and 97 to 253 ms, but the first run lost 0.8 cores to the host.
+Both took 60 to 61 CPU-µs and over 20 cores. So the disk is not the first limit, and 8 gateways will be needed next. No shape clearly wins yet, so `compact` stays.
 
 ## What stands in the way of 600,000
 

@@ -2,7 +2,7 @@
 
 **Problem.** With one host of six 10x slower, up to 17% of checkouts took over a second. With one dead, 11% were lost. The store recovered within a second, and the devices never left: one calls every 15 to 25 s, so its own experience comes too late, and a starved gateway has no CPU to warn it.
 
-**Outcome.** [The fleet judges each gateway](../docs/sick-machines.md), and another gateway tells the device. Two goals are missed: the p99 at 10x, and 90% of goodput on a narrow link.
+**Outcome.** [The fleet judges each gateway](../docs/sick-machines.md), and another gateway tells the device. Two goals are missed: the p99 at 10x in most runs, and 90% of goodput on a narrow link.
 
 The rig has six one-core hosts, each with a gateway, a pricing node, a ledger and two replicas. 9,000 Java clients send 600 checkouts a second. A real-time process takes part of one core. Faults last 20 s, and are judged after the first two. The goal is under 1% *bad* (lost or over 1 s), and twice the calm p99, which is 6 to 20 ms. Each cell is one run on a busy shared machine.
 
@@ -12,6 +12,9 @@ The rig has six one-core hosts, each with a gateway, a pricing node, a ledger an
 | The verdict, the standby connection, and a lower margin for leaders | 7 | 15.7%; 2,561 | 24%; 15,712, straight after that |
 | No ceiling for a shunned gateway's dated callers | | 0.5%; 885 | 1.9%; 15,013 |
 | Devices return at once; leaders hurry; held calls are given up | | 0 to 0.7%; 168 to 763 | 0.25%; 32 |
+| The final code | 16 | 0; 13 | 0.01%; 12 |
+
+That last run met the goal for 2x, 4x, 10x and a dead host. At 10x it depends on how soon the leader goes, and most runs of nearly the same code missed it. No fault, a stall of 4 s, and all hosts 4x slower moved no device and no leader, in one run each.
 
 ## What failed, and wrong guesses
 
@@ -25,7 +28,12 @@ The rig has six one-core hosts, each with a gateway, a pricing node, a ledger an
 
 The other design needs no second socket: a device leaves when TCP has acknowledged nothing of a request for 0.7 s. It is in [experiments/](../experiments/sick-machines/unacknowledged.patch).
 
-It cannot see a slow or frozen gateway, whose kernel acknowledges everything, and it needs Linux. With 2 million devices, each of a dead gateway's would also wait and dial at its next call.
+| A dead host, one run each | Lost | Over 1 s | p99, ms |
+|---|--:|--:|--:|
+| **Standby connection** | 0.01% | 0 | 12 |
+| Acknowledgements, in a fault of 12 s on busier cores | 0 | 8.3% | 2,479 |
+
+The second cannot see a slow or frozen gateway, whose kernel acknowledges everything, and it needs Linux. With 2 million devices, each of a dead gateway's would also wait and dial at its next call.
 
 The standby's price is twice the sockets: 100,000 at each of 40 gateways, under the limit of 131,072. That is 30 GB over the fleet by an earlier estimate, which I did not measure. In calm it adds one exchange in four minutes, and no dials after the first, since a move keeps the connection that it leaves. The narrow link's load took 1,470 packets a second with it, and 1,500 in an earlier run without.
 

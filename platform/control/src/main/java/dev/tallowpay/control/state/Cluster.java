@@ -104,7 +104,7 @@ public class Cluster {
     }
 
     public boolean isDrained(Node node) {
-        return hostOf(node).getDrained();
+        return host(node.getHost()).filter(Host::getDrained).isPresent();
     }
 
     public Optional<Node> node(int id) {

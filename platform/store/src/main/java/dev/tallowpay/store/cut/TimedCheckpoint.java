@@ -52,7 +52,7 @@ public final class TimedCheckpoint {
     }
 
     /** Returns the index of its last entry. */
-    long await() throws IOException, InterruptedException {
+    public long await() throws IOException, InterruptedException {
         try {
             return index.get(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {

@@ -17,6 +17,7 @@ import static dev.tallowpay.store.state.Build.tick;
 import static dev.tallowpay.store.state.Build.transfer;
 import static dev.tallowpay.store.state.Build.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Answer;
@@ -128,8 +129,13 @@ class ShopLimitsTest {
 
     private static Answer askAt(long clockMs, Replica group, Request command, Map<Replica, TimedCheckpoint> cut) {
         var entry = new LogEntry(group.state().appliedIndex() + 1, 1, 0, clockMs, List.of(command.toByteArray()));
-        Objects.requireNonNull(cut.get(group)).writeIfDue(entry.timeAfter(0), group.state());
-        return Replica.response(group.state().apply(entry, true).getFirst());
+        TimedCheckpoint checkpoint = Objects.requireNonNull(cut.get(group));
+        boolean begun = checkpoint.writeIfDue(entry.timeAfter(0), group.state());
+        Answer answer = Replica.response(group.state().apply(entry, true).getFirst());
+        if (begun) {
+            assertThatCode(checkpoint::await).doesNotThrowAnyException();
+        }
+        return answer;
     }
 
     private void buyIfInStock(String key) {

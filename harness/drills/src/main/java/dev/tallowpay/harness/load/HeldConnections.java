@@ -8,6 +8,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -61,16 +65,30 @@ final class HeldConnections implements AutoCloseable {
     void open(long zero) throws IOException, InterruptedException {
         Target target = world.target();
         HolderProcesses processes = HolderProcesses.withinLimits(target.gateways(), target.trustedCertificate());
-        for (Lane lane : connected) {
-            double rate = world.workload().peakPerSecond() * devices(lane) / world.devices();
-            int sockets = devices(lane) * (world.gateways().size() < StandbySetting.LEAST_FLEET ? 1 : 2);
-            lane.switchboard.start(processes, processes.neededFor(sockets + overflowPerLane, rate));
+        // One lane after another, their start could take so long that the run began hopelessly late.
+        try (ExecutorService starters = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Lane>> starts = connected.stream()
+                    .map(lane -> starters.submit(() -> startHolders(lane, processes)))
+                    .toList();
+            for (Future<Lane> start : starts) {
+                start.get();
+            }
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
         }
         long from = System.nanoTime();
         lanes.each(lane -> {
             crowds(lane).forEach(crowd -> lane.play(crowd.connecting(from, (zero - from) / 2)));
             return lane;
         });
+    }
+
+    private Lane startHolders(Lane lane, HolderProcesses processes) throws IOException, InterruptedException {
+        int devices = devices(lane);
+        double rate = world.workload().peakPerSecond() * devices / world.devices();
+        int sockets = devices * (world.gateways().size() < StandbySetting.LEAST_FLEET ? 1 : 2);
+        lane.switchboard.start(processes, processes.neededFor(sockets + overflowPerLane, rate));
+        return lane;
     }
 
     /** What went before was the warm-up. */

@@ -65,7 +65,9 @@ final class AddressIndex {
     }
 
     void replace(long hash, int earlier, int address) {
-        cells[search(hash, found -> found == earlier)] = cellOf(hash, address);
+        // A search may replace the array.
+        int at = search(hash, found -> found == earlier);
+        cells[at] = cellOf(hash, address);
     }
 
     void prefetch(long[] hashes, int from, int to) {

@@ -41,8 +41,11 @@ public final class KnownCommands {
     /** From this one on, open reservations are bounded in bytes. */
     public static final int ROOM_FORMAT = 6;
 
+    /** From this one on, there are offers, fees, card orders and revocations. */
+    public static final int MARKET_FORMAT = 7;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
-    public static final int NEWEST_FORMAT = 6;
+    public static final int NEWEST_FORMAT = 7;
 
     /** Each line has a message or enum, and its numbers. A released format never changes. */
     static final String FORMAT_4 = """
@@ -120,7 +123,11 @@ public final class KnownCommands {
             Reprieve 1 2
             """;
 
-    public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6));
+    private static final String FORMAT_7 = """
+            """;
+
+    public static final KnownCommands OF_THIS_BUILD =
+            new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6, 7, FORMAT_7));
 
     private static final int MOST_NUMBERS = 64;
 

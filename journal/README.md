@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its day, with
 the class names and paths of that day. The [manual](../README.md#docs) describes the present. [Bugs](bugs/README.md) have an index of their own.
 
+[Single runs up to 0.5.1](figures-to-0.5.1.md) have figures that belong to no one entry.
+
 ## Stalls and retries
 
 - [One queue and one pacer](one-queue-one-pacer.md): who waits at the gateway, and what lets them through.

@@ -32,7 +32,7 @@ Commits 592499c8, 4cdac405 and 58941ee4 changed them. A model that had written n
 | `seats-two-replaces-end-a-shard` | **It was looser.** It no longer noticed if the second `replace` went through, started one of the two replicas that the refusal asks for, and waited 60 s. The first form cannot come back: `replace` now refuses at once, and leaves the replicas down. It now needs that refusal, gives `up` 20 s, and then wants all keys within 3 s again. |
 | `seats-stopped-move-empties-shard` | **It was looser.** A command that the script had killed after 40 s passed for a refusal. The refusal itself cannot come back, since an edit is now the control group's to carry out, and its members are on the old hosts. That is also why `up` did not return in time: it waits 180 s for them, saying so, and then exits 1. The script now needs every `up` to fail by itself, no process on a new host meanwhile, and every `up` to succeed once the edit is taken back. |
 | `seats-killed-command-orphans-node` | **It was looser.** It had dropped `apply`, whose nodes the agent now launches. It now also kills the agent and `apply` as the agent launches one, eight times, and repeats the command. |
-| `seats-commands-killed-at-each-step` | **It was looser.** The added `apply` is right, since `replace --host` [leaves the dead host in the topology](../docs/changing-shape.md#a-lost-replica-or-machine). But it came before `down` and `up`, and would have mended what the kills had left. Now the cluster must first restart and answer every paid key without it. Only `replace-host`, the case that this touches, was run. |
+| `seats-commands-killed-at-each-step` | **It was looser.** The added `apply` is right, since `replace --host` [leaves the dead host in the topology](../docs/disasters.md#a-shard-waits-for-a-replica). But it came before `down` and `up`, and would have mended what the kills had left. Now the cluster must first restart and answer every paid key without it. Only `replace-host`, the case that this touches, was run. |
 | `shape-K36-growth-out-of-memory` | The script is as strict as it was: only a line that it waits for changed, and it still asks for 3.6 million keys and 40 MiB. The product now gives a store 96 MiB at least. So the run with 1.5 million keys had a sixth of the keys for each MiB, and shows nothing. **Open:** it has not been run at 3.6 million, nor at the 8.6 million (`--keys`) that would match the first pressure. `WriteBufferTest` holds the cause. |
 
 ## Tests that changed in 0.5.1

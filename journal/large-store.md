@@ -1,6 +1,6 @@
 # A group with 150 million checkouts
 
-Does a group with a long, archived history behave like an empty one? **On four shared cores it does not.** [The manual](../docs/history.md#a-large-group) has the commands and the figures.
+Does a group with a long, archived history behave like an empty one? **On four shared cores it does not.** [The manual](figures-to-0.5.1.md#a-large-group) has the commands and the figures.
 
 ## How it was made
 

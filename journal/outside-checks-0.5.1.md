@@ -31,7 +31,7 @@ Both first showed as broken rules, and both are in the manual.
 - **Late holds.** In the first run, 57 holds of 2 or 3 s were captured or voided after `expires`. Each time the merchant had had a 503 or 504 in the five minutes before, and [such a merchant keeps its holds](../docs/archive.md#when-it-fails).
   Some of this came before the archive was taken away, on starved cores, so a slow read seems to be enough. One hold lasted 391 s. Short deadlines and a burst of 300 reads did not bring it about on a healthy cluster.
   The third run ended with 19 such holds still open. Their merchants held nothing in a restore made after the five minutes.
-- **Old reads.** A group that has gone back [answers reads from its old data](../docs/money.md#lost-history). There were 68 stale answers in the third run, all during its two rollbacks.
+- **Old reads.** A group that has gone back [answers reads from its old data](../docs/store.md#lost-history). There were 68 stale answers in the third run, all during its two rollbacks.
   During the last run's rollback, a merchant's read of a product that the old data lacked got 404 `unknown_product`, which the checker still flags. That is old data too, but a missing order or cursor gets 503 `history_lost`, and that would be the truer answer here.
 
 ## Not tested

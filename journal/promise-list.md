@@ -178,7 +178,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 [api]: ../docs/api.md
 [architecture]: ../docs/architecture.md
 [archive]: ../docs/archive.md
-[audit]: ../docs/audit.md
+[audit]: ../harness/audit/README.md
 [backup]: ../docs/backup.md
 [changing-shape]: ../docs/changing-shape.md
 [client]: ../docs/client.md

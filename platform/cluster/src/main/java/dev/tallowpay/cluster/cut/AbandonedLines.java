@@ -28,7 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A file with a line of JSON for each abandoned write. docs/money.md describes the fields. */
+/** A file with a line of JSON for each abandoned write. docs/disasters.md describes the fields. */
 final class AbandonedLines implements AbandonedLog.Reader, Closeable {
     /** With nothing but ASCII, no caller's text can end a line, or steer a terminal. */
     private static final ObjectMapper JSON =

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Holds a run to what docs/money.md promises of lost history. It knows every history, and nothing of how replicas decide. */
+/** Holds a run to what docs/store.md promises of lost history. It knows every history, and nothing of how replicas decide. */
 final class Judge {
     private static final String ACCEPTANCE = "acceptance ";
 

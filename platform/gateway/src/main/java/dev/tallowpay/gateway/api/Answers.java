@@ -172,6 +172,7 @@ final class Answers {
             case PRODUCT_UNLIMITED -> Problem.PRODUCT_UNLIMITED;
             case HOLD_ENDED -> Problem.HOLD_ENDED;
             case CAPTURE_EXCEEDS_HOLD -> Problem.CAPTURE_EXCEEDS_HOLD;
+            case OFFER_EXPIRED -> Problem.OFFER_EXPIRED;
             case KEY_CLOSED -> Problem.KEY_CLOSED;
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown decline");
         };

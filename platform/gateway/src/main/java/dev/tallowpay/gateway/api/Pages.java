@@ -5,6 +5,7 @@ import dev.tallowpay.domain.OrderIds;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.json.JsonWriter;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OrderLine;
@@ -53,7 +54,7 @@ final class Pages {
                 "shopper",
                 bought ? Party.SHOPPER.id(caller) : sale.getCounterparty().getShopper());
         json.member("merchant", bought ? sale.getCounterparty().getMerchant() : Party.MERCHANT.id(caller));
-        json.member("total", Math.abs(sale.getChange() + sale.getHeldChange()));
+        json.member("total", OrderTerms.totalOf(sale));
         json.member("time", timestamps.format(sale.getTimeMs()));
         items(json, sale.getLinesList());
         if (sale.getReference().isEmpty()) {
@@ -68,6 +69,7 @@ final class Pages {
                     case HELD -> "held";
                     case VOIDED -> "voided";
                     case EXPIRED -> "expired";
+                    case UNFUNDED -> "unfunded";
                     case UNRECOGNIZED -> throw new IllegalArgumentException("unknown state of an order");
                 });
         json.member("captured", status.getCaptured());
@@ -90,6 +92,8 @@ final class Pages {
                     case CAPTURE -> "capture";
                     case VOID -> "void";
                     case EXPIRY -> "expiry";
+                    case FUNDING -> "funding";
+                    case FEES -> "fees";
                     case LOSS, UNRECOGNIZED -> "other";
                 });
         json.member("change", entry.getChange());
@@ -98,8 +102,8 @@ final class Pages {
         }
         json.member("counterparty", Names.subject(entry.getCounterparty()));
         switch (entry.getKind()) {
-            case ORDER, REFUND, CAPTURE, VOID, EXPIRY -> json.member("order_id", OrderIds.of(caller, entry));
-            case TOP_UP, PAYOUT, LOSS, UNRECOGNIZED -> {}
+            case ORDER, REFUND, CAPTURE, VOID, EXPIRY, FUNDING -> json.member("order_id", OrderIds.of(caller, entry));
+            case TOP_UP, PAYOUT, LOSS, FEES, UNRECOGNIZED -> {}
         }
         Results.reference(json, entry.getReference());
         json.member("time", timestamps.format(entry.getTimeMs()));

@@ -29,6 +29,7 @@ enum Problem {
     PRODUCT_UNLIMITED(409, "The product has no stock to change"),
     HOLD_ENDED(409, "The order is not held"),
     CAPTURE_EXCEEDS_HOLD(409, "The amount is more than is held"),
+    OFFER_EXPIRED(409, "The offer has expired"),
     KEY_CLOSED(410, "The key is closed"),
     PRECONDITION_FAILED(412, "The API has no conditional requests"),
     BODY_TOO_LARGE(413, "The body is too large"),

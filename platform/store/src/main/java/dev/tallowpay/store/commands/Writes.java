@@ -124,7 +124,7 @@ public final class Writes {
             case CLOSE_KEY -> Answers.declined(Decline.Reason.KEY_CLOSED);
             case DECLINE -> Answers.decided(Decision.newBuilder().setDeclined(write.getDecline()));
             case REJECT -> Answers.rejected(write.getReject());
-            case KIND_NOT_SET -> throw new IllegalArgumentException("unchecked write");
+            case REFER, FUND, KIND_NOT_SET -> throw new IllegalArgumentException("unchecked write");
         };
     }
 }

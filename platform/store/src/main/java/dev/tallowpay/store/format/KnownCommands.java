@@ -124,6 +124,19 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_7 = """
+            Checkout 7
+            Terms 1 2 3 4 5 6
+            Adjustment 1 2
+            Adjustment.Kind 0 1 2
+            Decline.Reason 12
+            Write 21 22
+            Refer 1 2
+            Fund 1 2 3
+            Applied 5
+            Entry 14 15
+            Entry.Kind 8 9
+            OrderStatus 5 6 7 8
+            OrderStatus.State 4
             """;
 
     public static final KnownCommands OF_THIS_BUILD =

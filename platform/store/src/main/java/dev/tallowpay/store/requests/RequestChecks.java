@@ -56,6 +56,7 @@ public final class RequestChecks {
                 checkRole(owner.hasShopper());
                 Parties.keyOf(Names.merchant(write.getCheckout().getMerchant()));
                 totalOf(write.getCheckout());
+                InvalidRequest.unless(!write.getCheckout().hasTerms(), "unknown write");
             }
             case TOP_UP -> {
                 checkRole(owner.hasOperator());
@@ -98,7 +99,7 @@ public final class RequestChecks {
             case ADD_TO_CART -> check(write.getAddToCart());
             case SET_CART_LINE -> check(write.getSetCartLine());
             case REMOVE_FROM_CART, CLOSE_KEY, DECLINE, REJECT -> {}
-            case KIND_NOT_SET -> throw new InvalidRequest("unknown write");
+            case REFER, FUND, KIND_NOT_SET -> throw new InvalidRequest("unknown write");
         }
     }
 

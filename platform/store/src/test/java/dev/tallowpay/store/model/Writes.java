@@ -122,7 +122,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
             case CLOSE_KEY -> Answers.declined(Decline.Reason.KEY_CLOSED);
             case DECLINE -> Answers.declined(write.getDecline());
             case REJECT -> Answers.rejected(write.getReject());
-            case KIND_NOT_SET -> throw new IllegalArgumentException("an empty write");
+            case REFER, FUND, KIND_NOT_SET -> throw new IllegalArgumentException("an empty write");
         };
     }
 

@@ -62,14 +62,14 @@ public final class BlockIndexer implements BlockVisitor {
         }
         switch (entry.kind()) {
             case TOP_UP -> addCredit(entry);
-            case ORDER, REFUND, CAPTURE, VOID, EXPIRY -> {
+            case ORDER, REFUND, CAPTURE, VOID, EXPIRY, FUNDING -> {
                 if (!isShopper) {
                     addCredit(entry);
                 } else if (!entry.hasSerialOfItsKey()) {
                     addOwnOrder(entry);
                 }
             }
-            case PAYOUT, LOSS, UNRECOGNIZED -> {}
+            case PAYOUT, LOSS, FEES, UNRECOGNIZED -> {}
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tallowpay.domain;
 
+import dev.tallowpay.store.api.v4.Adjustment;
+import dev.tallowpay.store.api.v4.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** Holds values against {@link Limits}, and remembers the first fault. */
@@ -64,9 +66,26 @@ final class Checks {
     }
 
     Checks checkout(Checkout checkout) {
-        return basket(checkout.getBasket())
-                .amount("expected_total", checkout.getExpectedTotal())
-                .reference(checkout.getReference());
+        if (checkout.getOffer().isEmpty()) {
+            basket(checkout.getBasket()).amount("expected_total", checkout.getExpectedTotal());
+        }
+        return reference(checkout.getReference());
+    }
+
+    Checks offer(SignedOffer offer) {
+        Terms terms = offer.getTerms();
+        id("shopper", offer.getShopper())
+                .basket(offer.getBasket())
+                .range("fee", terms.getFee(), 0, Limits.MAX_AMOUNT)
+                .range("the number of adjustments", terms.getAdjustmentsCount(), 0, Limits.MAX_ADJUSTMENTS);
+        for (Adjustment adjustment : terms.getAdjustmentsList()) {
+            amount("an adjustment's amount", adjustment.getAmount());
+        }
+        return this;
+    }
+
+    Checks funding(Funding funding) {
+        return orderId(funding.getOrderId()).reference(funding.getReference());
     }
 
     Checks refund(Refund refund) {

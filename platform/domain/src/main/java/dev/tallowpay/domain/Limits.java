@@ -14,6 +14,9 @@ public final class Limits {
     /** In a basket or a cart. */
     public static final int MAX_LINES = 100;
 
+    /** In an offer. */
+    public static final int MAX_ADJUSTMENTS = 16;
+
     /** Of one line. */
     public static final long MAX_QUANTITY = 10_000;
 

@@ -24,6 +24,7 @@ public final class Requests {
             case QUOTE -> Flow.QUOTE;
             case ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART, READ_CART -> Flow.CART;
             case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD, CLOSE_KEY -> Flow.PAYMENT;
+            case OFFERED_CHECKOUT, BARRED_CHECKOUT, FUND -> Flow.PAYMENT;
             case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, OPERATION_NOT_SET -> Flow.ACCOUNT;
             case WATCH -> Flow.EVENT_WAIT;
         };
@@ -34,6 +35,7 @@ public final class Requests {
         return switch (operation) {
             case SET_PRICE, REMOVE_PRODUCT, CHANGE_STOCK, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> true;
             case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD -> true;
+            case OFFERED_CHECKOUT, BARRED_CHECKOUT, FUND -> true;
             default -> false;
         };
     }
@@ -44,10 +46,10 @@ public final class Requests {
             case SET_PRICE, REMOVE_PRODUCT, CHANGE_STOCK, READ_PRODUCT, LIST_PRODUCTS, REFUND, CAPTURE, VOID_HOLD ->
                 caller == Party.MERCHANT;
             case QUOTE, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART, READ_CART, CHECKOUT -> caller == Party.SHOPPER;
-            case TOP_UP -> caller == Party.OPERATOR;
+            case TOP_UP, FUND -> caller == Party.OPERATOR;
             case PAYOUT -> caller != Party.OPERATOR;
             case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, CLOSE_KEY -> true;
-            case PRICED_CHECKOUT, WATCH, OPERATION_NOT_SET -> false;
+            case PRICED_CHECKOUT, OFFERED_CHECKOUT, BARRED_CHECKOUT, WATCH, OPERATION_NOT_SET -> false;
         };
     }
 
@@ -86,6 +88,7 @@ public final class Requests {
                         .quantity(request.getAddToCart().getQuantity());
             case REMOVE_FROM_CART -> checks.product(request.getRemoveFromCart());
             case CHECKOUT -> checks.checkout(request.getCheckout());
+            case FUND -> checks.funding(request.getFund());
             case REFUND -> checks.refund(request.getRefund());
             case TOP_UP -> checks.topUp(request.getTopUp());
             case PAYOUT -> checks.payout(request.getPayout());
@@ -99,6 +102,11 @@ public final class Requests {
             default -> {}
         }
         return checks.fault();
+    }
+
+    /** The same, for an offer that has yet to be priced. */
+    public static @Nullable String offerFault(SignedOffer offer) {
+        return new Checks().offer(offer).fault();
     }
 
     /** What is wrong with a token's subject; null if nothing is. */

@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
 import dev.tallowpay.gateway.api.Cors;
 import dev.tallowpay.gateway.api.EdgeLink;
+import dev.tallowpay.gateway.api.Features;
 import dev.tallowpay.gateway.callers.Quotas;
 import dev.tallowpay.gateway.callers.Traffic;
 import dev.tallowpay.gateway.health.Health;
@@ -35,6 +36,7 @@ public final class GatewayRole implements Role {
     private final Health health;
     private final HttpServer server;
     private final Cors cors;
+    private final Features features = new Features();
     private final Quotas quotas = new Quotas();
     private final Traffic traffic = new Traffic();
     private final Loop home;
@@ -62,6 +64,7 @@ public final class GatewayRole implements Role {
                     settings.tokenKeys(),
                     signIn.on(loop),
                     cors,
+                    features,
                     quotas,
                     traffic,
                     health::view,
@@ -101,6 +104,10 @@ public final class GatewayRole implements Role {
     public void admit(@Nullable SignIn providers, List<String> corsOrigins) {
         signIn.use(providers);
         cors.allow(corsOrigins);
+    }
+
+    public Features features() {
+        return features;
     }
 
     /** While it is, callers and balancers are told to use other gateways. It serves those who stay. Call on the loop. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.ledger;
 
+import dev.tallowpay.domain.BarredCheckout;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.OrderIds;
 import dev.tallowpay.domain.Party;
@@ -101,6 +102,26 @@ final class Checkouts {
         } else {
             exchange.decide(paid, exchange.beginWrite(pricedMs).presentSpan(kind, obstacle != null ? obstacle : order));
         }
+    }
+
+    /** The store has no word for why the checkout is barred, so it is asked to reject an open key for another reason. */
+    static void replayOnly(Exchange exchange) {
+        BarredCheckout barred = exchange.request().getBarredCheckout();
+        var paid = new Paid(exchange.view(), Party.MERCHANT.subject(Span.of(barred.getMerchant())), barred.getTotal());
+        Consumer<Reply> decided = reply -> {
+            Response response = responseOf(reply);
+            if (isRejection(response, dev.tallowpay.domain.Rejection.Reason.UNKNOWN_PRODUCT)
+                    || isRejection(response, dev.tallowpay.domain.Rejection.Reason.KEY_REUSED)) {
+                exchange.answer(barred.getReason());
+            } else {
+                exchange.done().accept(reply);
+            }
+        };
+        exchange.with(exchange.call(), decided)
+                .write(
+                        paid,
+                        Write.newBuilder()
+                                .setReject(Rejection.newBuilder().setReason(Rejection.Reason.UNKNOWN_PRODUCT)));
     }
 
     /** Only the shopper's shard frees units. So one that has failed must take a write without effect before any more are set aside for it. */

@@ -59,6 +59,7 @@ public final class LedgerRole implements Role {
         Request.OperationCase operation = exchange.view().operationCase();
         switch (operation) {
             case PRICED_CHECKOUT -> checkouts.checkOut(exchange);
+            case BARRED_CHECKOUT -> Checkouts.replayOnly(exchange);
             case REFUND -> Payments.refund(exchange, lostOrders);
             case CAPTURE -> Payments.capture(exchange, lostOrders);
             case VOID_HOLD -> Payments.voidHold(exchange, lostOrders);

@@ -132,7 +132,8 @@ final class Baskets {
         }
 
         private void priced(Lookup.Prices prices) {
-            long total = basket.total(prices);
+            Span terms = offersTerms();
+            long total = terms.length() == 0 ? basket.total(prices) : Adjustments.applyTo(basket.total(prices), terms);
             Decline decline = decline(total, prices);
             if (decline != null && !prices.afresh()) {
                 // That settles the key for good, and the caller may know a newer price or stock than we do.
@@ -145,7 +146,7 @@ final class Baskets {
             } else if (decline != null) {
                 priced = withObstacle(PricedCheckout.DECLINE_FIELD_NUMBER, decline);
             } else {
-                priced = withOrder(prices);
+                priced = withOrder(prices, terms);
             }
             CallContext context = exchange.call().context();
             forward(
@@ -181,11 +182,18 @@ final class Baskets {
                     exchange.done());
         }
 
-        private FieldWriter withOrder(Lookup.Prices prices) {
+        /** Empty without an offer. */
+        private Span offersTerms() {
+            return exchange.view().operationCase() == Request.OperationCase.OFFERED_CHECKOUT
+                    ? FieldReader.spanOf(exchange.view().operation(), Checkout.TERMS_FIELD_NUMBER)
+                    : Span.EMPTY;
+        }
+
+        private FieldWriter withOrder(Lookup.Prices prices, Span terms) {
             Span asked = exchange.view().operation();
             Span reference = FieldReader.spanOf(asked, Checkout.REFERENCE_FIELD_NUMBER);
             long clearCart = FieldReader.integerOf(asked, Checkout.CLEAR_CART_FIELD_NUMBER);
-            return OrderWriter.whole(begin(), basket, prices, reference, clearCart)
+            return OrderWriter.whole(begin(), basket, prices, reference, clearCart, terms)
                     .integer(PricedCheckout.LIMITED_FIELD_NUMBER, prices.terms().limited() ? 1 : 0)
                     .integer(PricedCheckout.PRICED_MS_FIELD_NUMBER, prices.copiedMs());
         }

@@ -58,7 +58,7 @@ public final class PricingRole implements Role {
         Request.OperationCase operation = exchange.view().operationCase();
         switch (operation) {
             case QUOTE -> baskets.quote(exchange);
-            case CHECKOUT -> baskets.checkout(exchange);
+            case CHECKOUT, OFFERED_CHECKOUT -> baskets.checkout(exchange);
             case SET_PRICE -> assortment.put(exchange);
             case REMOVE_PRODUCT -> assortment.remove(exchange);
             case CHANGE_STOCK -> assortment.changeStock(exchange);
@@ -68,7 +68,9 @@ public final class PricingRole implements Role {
             case ADD_TO_CART -> carts.add(exchange);
             case REMOVE_FROM_CART -> Carts.remove(exchange);
             case READ_CART -> Carts.read(exchange);
-            case REFUND,
+            case BARRED_CHECKOUT,
+                    FUND,
+                    REFUND,
                     CAPTURE,
                     VOID_HOLD,
                     TOP_UP,

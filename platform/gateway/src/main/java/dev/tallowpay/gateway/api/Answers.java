@@ -57,6 +57,9 @@ final class Answers {
             .body();
 
     Outbound to(BadRequest bad, Effect effect) {
+        if (bad.problem == Problem.UNAVAILABLE) {
+            return hinted(refused(bad.problem, bad.detail, effect), NEW_VIEW_NANOS, null);
+        }
         return faulted(bad.problem, bad.detail, effect, _ -> {});
     }
 
@@ -108,11 +111,7 @@ final class Answers {
         String detail = token.reason() + "; this attempt did nothing, so send it again after Retry-After";
         Hint hint = booked.orElseGet(
                 () -> new Hint(token.waitNanos() + random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null));
-        Problem problem = problemOf(token.cause());
-        Outbound answer = effect == Effect.BROWSERS_WRITE
-                ? unknown(problem, effect)
-                : problem(problem, detail, _ -> {}).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
-        return hinted(answer, hint.retryAfterNanos(), hint.ticket());
+        return hinted(refused(problemOf(token.cause()), detail, effect), hint.retryAfterNanos(), hint.ticket());
     }
 
     private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, Effect effect) {
@@ -214,6 +213,10 @@ final class Answers {
                         Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
                         verdict.ticket());
             case TOKEN_KEY_RETIRED -> to(Problem.INVALID_TOKEN.because("the token's key has been retired"), effect);
+            case OFFER_REQUIRED ->
+                to(Problem.OFFER_REQUIRED.because("this shop takes only checkouts with an offer"), effect);
+            case INVALID_OFFER ->
+                to(Problem.INVALID_OFFER.because("the offer was altered, or its key has been retired"), effect);
             case ISSUERS_OUTDATED -> hinted(refused(Problem.UNAVAILABLE, effect), NEW_VIEW_NANOS, null);
             case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, effect), OPERATOR_NANOS, null);
             case PRICES_UNAVAILABLE, ARCHIVE_UNAVAILABLE ->
@@ -253,6 +256,12 @@ final class Answers {
         }
         return fixed(refusedBodies, problem, "this attempt did nothing; send the same request after Retry-After")
                 .with(Header.OUTCOME, effect.writes() ? REFUSED : null);
+    }
+
+    private Outbound refused(Problem problem, String detail, Effect effect) {
+        return effect == Effect.BROWSERS_WRITE
+                ? unknown(problem, effect)
+                : problem(problem, detail, _ -> {}).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
     }
 
     private Outbound unknown(Problem problem, Effect effect) {

@@ -59,6 +59,10 @@ public final class Api implements RequestHandler {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Authenticator tokens;
     private final Cors cors;
+
+    @SuppressWarnings("UnusedVariable")
+    private final Features features;
+
     private final Quotas quotas;
     private final Sampler sampler;
     private final Supplier<FleetView> fleet;
@@ -76,6 +80,7 @@ public final class Api implements RequestHandler {
                 keys,
                 () -> null,
                 Cors.OFF,
+                new Features(),
                 new Quotas(),
                 new Traffic(),
                 () -> FleetView.ALONE,
@@ -89,6 +94,7 @@ public final class Api implements RequestHandler {
             TokenKeys keys,
             Supplier<@Nullable ProviderTokens> providers,
             Cors cors,
+            Features features,
             Quotas quotas,
             Traffic traffic,
             Supplier<FleetView> fleet,
@@ -98,6 +104,7 @@ public final class Api implements RequestHandler {
             ApiMetrics metrics) {
         this.tokens = new Authenticator(keys, providers, clock);
         this.cors = cors;
+        this.features = features;
         this.quotas = quotas;
         this.sampler = traffic.newSampler(random);
         this.fleet = fleet;

@@ -15,6 +15,8 @@ enum Problem {
     EXPIRED_TOKEN(401, "The token has expired"),
     INSUFFICIENT_FUNDS(402, "The balance is too low"),
     FORBIDDEN(403, "This kind of caller may not do that"),
+    INVALID_OFFER(403, "The offer is not valid for this caller"),
+    OFFER_REQUIRED(403, "A checkout needs an offer"),
     NO_SUCH_PATH(404, "There is no such path"),
     UNKNOWN_PRODUCT(404, "There is no such product"),
     UNKNOWN_ORDER(404, "There is no such order"),
@@ -61,6 +63,7 @@ enum Problem {
         return switch (this) {
             case INVALID_TOKEN, EXPIRED_TOKEN, FORBIDDEN, UNKNOWN_PRODUCT, UNKNOWN_ORDER, TOTAL_TOO_LARGE, TOO_SLOW ->
                 true;
+            case INVALID_OFFER, OFFER_REQUIRED -> true;
             default -> false;
         };
     }

@@ -25,7 +25,7 @@ final class Results {
 
     static int status(Response response) {
         return switch (response.getResultCase()) {
-            case REFUNDED, TOPPED_UP, PAID_OUT, CAPTURED, VOIDED -> 201;
+            case REFUNDED, TOPPED_UP, PAID_OUT, CAPTURED, VOIDED, FUNDED -> 201;
             default -> 200;
         };
     }
@@ -68,6 +68,10 @@ final class Results {
                 reference(json, response.getPaidOut().getReference());
             }
             case VOIDED -> json.member("order_id", response.getVoided().getOrderId());
+            case FUNDED -> {
+                json.member("order_id", response.getFunded().getOrderId());
+                reference(json, response.getFunded().getReference());
+            }
             case CAPTURED -> {
                 json.member("order_id", response.getCaptured().getOrderId());
                 json.member("amount", response.getCaptured().getAmount());

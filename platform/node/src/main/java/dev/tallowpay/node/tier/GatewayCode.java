@@ -35,6 +35,7 @@ public final class GatewayCode {
     private final ReportFile memory;
     private final String catchUp;
     private final boolean drainedAtStart;
+    private final int formatAtStart;
     private final WrappingKey wrapping;
     private volatile List<TokenKeys.Key> keys;
 
@@ -47,6 +48,7 @@ public final class GatewayCode {
         wrapping.require(Keys.current(view.getTokenKeys()).getSecret());
         keys = keysOf(view);
         drainedAtStart = isDrained(view);
+        formatAtStart = view.getFormat();
         catchUp = SharedSettings.of(view).catchUp();
         access = new GatewayAccess(view, config.edit(), config.dataDir().resolveSibling(config.name() + ".jwks"), loop);
         settings = access.firstSettings(
@@ -68,6 +70,7 @@ public final class GatewayCode {
         GatewayRole role = GatewayRole.start(node, settings, tracing.around(edge));
         role.limit(access.limits());
         role.drained(drainedAtStart);
+        role.features().useFormat(formatAtStart);
         return new TierCode() {
             @Override
             public Role role() {
@@ -83,6 +86,7 @@ public final class GatewayCode {
             public void takeKeys(ClusterState view) {
                 access.follow(view, role);
                 role.drained(isDrained(view));
+                role.features().useFormat(view.getFormat());
                 keys = keysOf(view);
             }
         };

@@ -1,0 +1,26 @@
+package dev.tallowpay.gateway.api;
+
+/** Which parts of the API the cluster's view has put in force. The gateway's loop changes it, and every loop reads it. */
+public final class Features {
+    /** The storage format that came with offers, the feed and revocations. */
+    static final int MARKETPLACE = 7;
+
+    private volatile int format = Integer.MAX_VALUE;
+
+    /** Once a format is in force, no node runs a release that lacks it. */
+    public void useFormat(int inForce) {
+        format = inForce;
+    }
+
+    boolean has(int neededFormat) {
+        return format >= neededFormat;
+    }
+
+    /** An older node would end at such a request, or heed only a part of it. */
+    void require(int neededFormat, String feature) throws BadRequest {
+        if (!has(neededFormat)) {
+            throw Problem.UNAVAILABLE.because(
+                    feature + " must wait until every node runs a release with storage format " + neededFormat);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tallowpay.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs offers, and checks them. An offer's text is its content and the signature of that, each in base64url, with a dot between.
+ *
+ * <p>Each token key yields one key for offers, so both rotate together, and neither signature can pass for the other. Not thread-safe.
+ */
+public final class OfferSeals {
+    /** It has no dot, so no token's signature is ever that of this text. */
+    private static final byte[] PURPOSE = "tallowpay offers 1".getBytes(US_ASCII);
+
+    private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
+
+    private final Supplier<List<TokenKeys.Key>> accepted;
+    private List<TokenKeys.Key> keys = List.of();
+    private List<Mac> macs = List.of();
+
+    /**
+     * An offer's content.
+     *
+     * @param genuine false if it was altered or made up, or if its key has been retired
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Handed on, and never compared.
+    public record Unsealed(byte[] content, boolean genuine) {}
+
+    public OfferSeals(TokenKeys keys) {
+        accepted = keys.accepted();
+    }
+
+    public String seal(byte[] content) {
+        byte[] spelled = ENCODER.encode(content);
+        return new String(spelled, US_ASCII) + "."
+                + ENCODER.encodeToString(macs().getFirst().doFinal(spelled));
+    }
+
+    /** Null if the text does not have an offer's form. */
+    public @Nullable Unsealed unseal(String offer) {
+        byte[] text = offer.getBytes(US_ASCII);
+        int dot = offer.indexOf('.');
+        if (dot < 0 || text.length != offer.length()) {
+            return null;
+        }
+        byte[] spelled = Arrays.copyOf(text, dot);
+        try {
+            return new Unsealed(
+                    Base64.getUrlDecoder().decode(spelled),
+                    isSigned(spelled, Arrays.copyOfRange(text, dot + 1, text.length)));
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    /** Both parts count as they are spelled, which leaves an offer only one spelling. */
+    private boolean isSigned(byte[] spelled, byte[] signature) {
+        for (Mac mac : macs()) {
+            if (MessageDigest.isEqual(ENCODER.encode(mac.doFinal(spelled)), signature)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.
+    private List<Mac> macs() {
+        List<TokenKeys.Key> current = accepted.get();
+        if (current != keys) {
+            keys = current;
+            macs = current.stream()
+                    .map(key -> Hs256.mac(Hs256.mac(key.secret()).doFinal(PURPOSE)))
+                    .toList();
+        }
+        return macs;
+    }
+}

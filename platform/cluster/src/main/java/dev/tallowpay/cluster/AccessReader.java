@@ -11,12 +11,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Reads and checks a topology's {@code issuers}, {@code cors_origins} and {@code limits}. */
+/** Reads and checks a topology's {@code issuers}, {@code cors_origins}, {@code limits} and {@code offers}. */
 final class AccessReader {
     /** They must fit into the control group's copy of the topology. */
     private static final int MOST_LIMITS = 500;
 
     private static final int HIGHEST_LIMIT = 10_000_000;
+
+    private enum Offers {
+        OPTIONAL,
+        REQUIRED
+    }
 
     private AccessReader() {}
 
@@ -26,7 +31,9 @@ final class AccessReader {
                 root.optional("cors_origins").map(YamlValue::asList).orElse(List.of()).stream()
                         .map(AccessReader::origin)
                         .toList(),
-                root.optional("limits").map(AccessReader::limits).orElse(Map.of()));
+                root.optional("limits").map(AccessReader::limits).orElse(Map.of()),
+                root.optional("offers").map(value -> value.asEnum(Offers.class)).orElse(Offers.OPTIONAL)
+                        == Offers.REQUIRED);
     }
 
     private static Map<String, Integer> limits(YamlValue value) {

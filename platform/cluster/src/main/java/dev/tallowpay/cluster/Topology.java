@@ -131,7 +131,9 @@ public record Topology(
 
     public Topology withoutIssuers() {
         return withShared(new SharedSettings(
-                new Access(List.of(), access.corsOrigins(), access.limits()), catchUp.label(), tracing));
+                new Access(List.of(), access.corsOrigins(), access.limits(), access.requiresOffers()),
+                catchUp.label(),
+                tracing));
     }
 
     public SharedSettings shared() {

@@ -68,6 +68,7 @@ final class TopologyReader {
                 "issuers",
                 "cors_origins",
                 "limits",
+                "offers",
                 "repair_after",
                 "restart",
                 "standbys",

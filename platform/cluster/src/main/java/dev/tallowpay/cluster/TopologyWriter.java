@@ -83,6 +83,9 @@ public final class TopologyWriter {
         if (!access.limits().isEmpty()) {
             root.put("limits", new TreeMap<>(access.limits()));
         }
+        if (access.requiresOffers()) {
+            root.put("offers", "required");
+        }
         return new Dump(DumpSettings.builder()
                         .setDefaultFlowStyle(FlowStyle.BLOCK)
                         .build())

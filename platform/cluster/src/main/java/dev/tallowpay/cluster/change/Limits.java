@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 
 /** What a cluster cannot change to. It is refused before anything has changed. */
 public final class Limits {
+    private static final int FIRST_FORMAT_WITH_OFFERS = 7;
+
     private Limits() {}
 
     /** An old topology file must not take groups away in passing. It may still call off a group that has yet to begin. */
@@ -62,6 +64,9 @@ public final class Limits {
         checkData(cluster.view(), next);
         if (!next.access().limits().isEmpty() && current.access().limits().isEmpty()) {
             requireNoEarlierRelease(cluster, "limits");
+        }
+        if (next.access().requiresOffers() && status.getState().getFormat() < FIRST_FORMAT_WITH_OFFERS) {
+            throw new InputException("some node runs a release without offers; upgrade every host first");
         }
         requireSame("tls", current.tls(), next.tls());
         requireSame("public_admin", current.publicAdmin(), next.publicAdmin());

@@ -213,10 +213,8 @@ final class Answers {
                         Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
                         verdict.ticket());
             case TOKEN_KEY_RETIRED -> to(Problem.INVALID_TOKEN.because("the token's key has been retired"), effect);
-            case OFFER_REQUIRED ->
-                to(Problem.OFFER_REQUIRED.because("this shop takes only checkouts with an offer"), effect);
-            case INVALID_OFFER ->
-                to(Problem.INVALID_OFFER.because("the offer was altered, or its key has been retired"), effect);
+            case OFFER_REQUIRED -> to(Problem.OFFER_REQUIRED.because(OfferedCheckouts.NEEDS_OFFER), effect);
+            case INVALID_OFFER -> to(Problem.INVALID_OFFER.because(OfferedCheckouts.NOT_GENUINE), effect);
             case ISSUERS_OUTDATED -> hinted(refused(Problem.UNAVAILABLE, effect), NEW_VIEW_NANOS, null);
             case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, effect), OPERATOR_NANOS, null);
             case PRICES_UNAVAILABLE, ARCHIVE_UNAVAILABLE ->

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.OfferSeals;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
 import dev.tallowpay.gateway.auth.TokenVerifier.Delayed;
@@ -59,15 +60,13 @@ public final class Api implements RequestHandler {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Authenticator tokens;
     private final Cors cors;
-
-    @SuppressWarnings("UnusedVariable")
     private final Features features;
-
     private final Quotas quotas;
     private final Sampler sampler;
     private final Supplier<FleetView> fleet;
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
+    private final OfferMaker offers;
     private final Crowds crowds;
     private final ApiMetrics.Tally metrics;
 
@@ -110,7 +109,9 @@ public final class Api implements RequestHandler {
         this.fleet = fleet;
         this.edge = edge;
         this.clock = clock;
-        this.attempts = new AttemptReader(keys, placement, random);
+        OfferSeals seals = new OfferSeals(keys);
+        this.attempts = new AttemptReader(keys, new OfferedCheckouts(seals, features), placement, random);
+        this.offers = new OfferMaker(seals, answers, random);
         this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
     }
@@ -218,7 +219,8 @@ public final class Api implements RequestHandler {
             }
         } catch (BadRequest bad) {
             // What may have been meant as a write is told that it was refused.
-            exchange.end(answers.to(bad, exchange.effect.meantAs(!read && exchange.route != Route.QUOTE)));
+            boolean prices = exchange.route == Route.QUOTE || exchange.route == Route.MAKE_OFFER;
+            exchange.end(answers.to(bad, exchange.effect.meantAs(!read && !prices)));
         }
     }
 
@@ -251,6 +253,10 @@ public final class Api implements RequestHandler {
         Inbound request = opened.inbound();
         exchange.caller = route.flow == Flow.ACCOUNT ? opened.subject() : "";
         exchange.tellsClock = Began.needsClock(opened.head());
+        exchange.draft = opened.draft();
+        if (exchange.draft != null) {
+            features.require(Features.MARKETPLACE, "offers");
+        }
         if (edge.turnAway(opened.head(), exchange)) {
             return;
         }
@@ -418,6 +424,7 @@ public final class Api implements RequestHandler {
         /** Kept only if the answer names it. */
         String caller = "";
 
+        OfferBodies.@Nullable Draft draft;
         Crowds.@Nullable Crowd crowd;
         Sampler.@Nullable Sample sample;
         long tokenExpiresAtMillis;
@@ -443,9 +450,10 @@ public final class Api implements RequestHandler {
         /** A write that came in time is told its own result, however late. Only a removal's has more than that. */
         private Outbound word(Verdict verdict) {
             boolean showsAccount = !effect.writes() || route == Route.REMOVE_FROM_CART;
-            return showsAccount && verdict.reply() instanceof Reply.Answer && tokenLifeMillis() <= 0
-                    ? answers.withheld(effect)
-                    : answers.to(verdict, caller, effect);
+            if (showsAccount && verdict.reply() instanceof Reply.Answer && tokenLifeMillis() <= 0) {
+                return answers.withheld(effect);
+            }
+            return draft == null ? answers.to(verdict, caller, effect) : offers.answer(draft, verdict);
         }
 
         /** Or the end of the longest wait, if that is sooner. */

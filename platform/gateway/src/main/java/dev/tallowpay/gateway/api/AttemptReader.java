@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
+import dev.tallowpay.gateway.api.OfferBodies.Draft;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import dev.tallowpay.gateway.http.Inbound;
@@ -24,28 +25,35 @@ import org.jspecify.annotations.Nullable;
 /** Turns a routed request into an attempt: whether its caller may ask, for what, and by when. */
 final class AttemptReader {
     private final Hashes hashes;
+    private final OfferedCheckouts offers;
     private final Supplier<Placement> placement;
     private final RandomGenerator random;
     private final FieldWriter writer = new FieldWriter();
 
-    AttemptReader(TokenKeys keys, Supplier<Placement> placement, RandomGenerator random) {
+    AttemptReader(TokenKeys keys, OfferedCheckouts offers, Supplier<Placement> placement, RandomGenerator random) {
+        this.offers = offers;
         this.hashes = new Hashes(keys.salt());
         this.placement = placement;
         this.random = random;
     }
 
-    /** A request whose caller and headers have been checked. */
+    /**
+     * A request whose caller and headers have been checked.
+     *
+     * @param draft if it asks for an offer. The subject is then the offer's shopper
+     */
     record Opened(
             Inbound inbound,
             Target target,
             String subject,
             @Nullable String key,
+            @Nullable Draft draft,
             Head head) {
         /** If it is refused, it gets no slot, unless it came to one or closes a key. */
         Opened leavingSlotsToOthers() {
             return head.ticket() != null || head.endsDoubt()
                     ? this
-                    : new Opened(inbound, target, subject, key, head.withoutPatience());
+                    : new Opened(inbound, target, subject, key, draft, head.withoutPatience());
         }
     }
 
@@ -59,15 +67,20 @@ final class AttemptReader {
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
     Opened open(Inbound inbound, Target target, Valid token, Deadline deadline, int number, long now)
             throws BadRequest {
-        String subject = token.subject();
         Route route = target.route();
-        Party party = requireNonNull(Party.of(subject));
-        if (!Requests.permitted(party, route.operation)) {
+        Party party = requireNonNull(Party.of(token.subject()));
+        if (!route.permits(party)) {
             throw Problem.FORBIDDEN.because("the token is a " + party.name().toLowerCase(Locale.ROOT)
                     + "'s, which may not " + route.method + " " + route.template);
         }
         Envelope.checkUnconditional(inbound, route.write());
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
+        // One operator makes every shopper's offers. They must neither count as one heavy caller, nor wait for its
+        // shard.
+        Draft draft = route == Route.MAKE_OFFER ? OfferBodies.draft(inbound.body(), party.id(token.subject())) : null;
+        String subject = draft == null
+                ? token.subject()
+                : Party.SHOPPER.subject(draft.offer().getShopper());
         long caller = hashes.of(subject);
         int slot = Placement.slotOf(subject);
         IntSupplier holder = new HolderOfSlot(placement, slot);
@@ -86,7 +99,7 @@ final class AttemptReader {
                 token.keyVersion(),
                 holder,
                 Began.ageNanos(AttemptHeaders.beganMillis(inbound, key), now - inbound.readyAt()));
-        return new Opened(inbound, target, subject, key, head);
+        return new Opened(inbound, target, subject, key, draft, head);
     }
 
     private static long intention(Inbound inbound, Target target, long caller, @Nullable String key) throws BadRequest {
@@ -99,29 +112,38 @@ final class AttemptReader {
     }
 
     Attempt read(Opened opened, String requestId) throws BadRequest {
-        Request built = Operations.read(opened.target(), opened.inbound().body());
+        Draft draft = opened.draft();
+        Request built = draft == null
+                ? Operations.read(opened.target(), opened.inbound().body())
+                : Request.newBuilder().setQuote(draft.offer().getBasket()).build();
+        byte[] asked = built.toByteArray();
+        byte[] operation = asked;
+        if (built.hasCheckout() && offers.concern(built.getCheckout())) {
+            built = offers.inPlaceOf(built.getCheckout(), opened.subject(), requireNonNull(opened.key()));
+            operation = built.toByteArray();
+        }
         String merchant = merchantOf(built);
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
         Inbound inbound = opened.inbound();
         return new Attempt(
                 head,
-                encode(opened, built.toByteArray(), requestId),
+                encode(opened, asked, operation, requestId),
                 AttemptHeaders.trace(inbound, random),
                 tenant,
                 linesOf(built),
                 inbound.cancellation());
     }
 
-    /** The operation is serialised once, for its fingerprint and for the wire. */
-    private byte[] encode(Opened opened, byte[] operation, String requestId) {
+    /** The fingerprint is of what was asked, whatever operation is sent for it. */
+    private byte[] encode(Opened opened, byte[] asked, byte[] operation, String requestId) {
         writer.span(Request.CALLER_FIELD_NUMBER, Span.of(opened.subject()))
                 .span(Request.REQUEST_ID_FIELD_NUMBER, Span.of(requestId))
                 .fields(Span.of(operation));
         String key = opened.key();
         if (key != null) {
             writer.span(Request.KEY_FIELD_NUMBER, Span.of(key))
-                    .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(operation));
+                    .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(asked));
         }
         return writer.finish();
     }
@@ -129,6 +151,7 @@ final class AttemptReader {
     private static String merchantOf(Request request) {
         return switch (request.getOperationCase()) {
             case CHECKOUT -> request.getCheckout().getBasket().getMerchant();
+            case OFFERED_CHECKOUT -> request.getOfferedCheckout().getBasket().getMerchant();
             case QUOTE -> request.getQuote().getMerchant();
             case ADD_TO_CART -> request.getAddToCart().getMerchant();
             case REMOVE_FROM_CART -> request.getRemoveFromCart().getMerchant();
@@ -139,6 +162,7 @@ final class AttemptReader {
     private static int linesOf(Request request) {
         return switch (request.getOperationCase()) {
             case CHECKOUT -> request.getCheckout().getBasket().getItemsCount();
+            case OFFERED_CHECKOUT -> request.getOfferedCheckout().getBasket().getItemsCount();
             case QUOTE -> request.getQuote().getItemsCount();
             case LIST_ORDERS -> request.getListOrders().getLimit();
             case LIST_EVENTS -> request.getListEvents().getLimit();

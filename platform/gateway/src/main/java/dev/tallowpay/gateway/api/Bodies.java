@@ -24,10 +24,11 @@ final class Bodies {
     static final Names CHANGE = new Names("change");
     static final Names AMOUNT = new Names("amount");
 
-    private static final String BODY = "the body";
+    static final String BODY = "the body";
     private static final Names NONE = new Names();
     private static final Names QUOTE = new Names("merchant", "items");
-    private static final Names CHECKOUT = new Names("merchant", "items", "expected_total", "reference", "clear_cart");
+    private static final Names CHECKOUT =
+            new Names("merchant", "items", "expected_total", "reference", "clear_cart", "offer");
     private static final Names ITEM = new Names("sku", "quantity");
     private static final Names CART_LINE = new Names("merchant", "sku", "quantity");
     private static final Names PRODUCT = new Names("price", "stock", "hold_s");
@@ -60,13 +61,20 @@ final class Bodies {
                 }
                 case "expected_total" -> checkout.setExpectedTotal(json.integer(name));
                 case "reference" -> checkout.setReference(json.string(name));
+                case "offer" -> {
+                    member.replacesTheRequired();
+                    checkout.setOffer(json.string(name));
+                    if (checkout.getOffer().isEmpty()) {
+                        throw Problem.INVALID_FIELD.because("offer is empty");
+                    }
+                }
                 default -> checkout.setClearCart(json.flag(name));
             }
         }
         return checkout.setBasket(basket).build();
     }
 
-    private static Item item(JsonReader json) throws MalformedJson, BadRequest {
+    static Item item(JsonReader json) throws MalformedJson, BadRequest {
         Item.Builder item = Item.newBuilder();
         for (Members member = json.object("an item", ITEM); member.next(); ) {
             String name = member.name();
@@ -160,8 +168,12 @@ final class Bodies {
 
     /** For a write whose caller must not think that a member was heeded. An empty object will do. */
     static void requireEmpty(byte[] body) throws BadRequest {
-        if (!new String(body, UTF_8).isBlank()) {
+        if (!isBlank(body)) {
             var _ = number(body, NONE);
         }
+    }
+
+    static boolean isBlank(byte[] body) {
+        return new String(body, UTF_8).isBlank();
     }
 }

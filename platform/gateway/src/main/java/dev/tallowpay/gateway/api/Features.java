@@ -6,10 +6,19 @@ public final class Features {
     static final int MARKETPLACE = 7;
 
     private volatile int format = Integer.MAX_VALUE;
+    private volatile boolean requiresOffers;
 
     /** Once a format is in force, no node runs a release that lacks it. */
     public void useFormat(int inForce) {
         format = inForce;
+    }
+
+    public void requireOffers(boolean required) {
+        requiresOffers = required;
+    }
+
+    boolean requiresOffers() {
+        return requiresOffers;
     }
 
     boolean has(int neededFormat) {

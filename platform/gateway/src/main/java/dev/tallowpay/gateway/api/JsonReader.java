@@ -5,6 +5,7 @@ import dev.tallowpay.gateway.json.JsonCursor.Kind;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a body strictly: a value of the wrong type, or a member that is unknown, repeated or missing, is an error. */
 final class JsonReader {
@@ -21,6 +22,7 @@ final class JsonReader {
         private int seen;
         private String name = "";
         private int index;
+        private @Nullable String replacement;
 
         private Members(String what, Names names, int required) {
             this.required = required;
@@ -40,10 +42,7 @@ final class JsonReader {
 
         private boolean step() throws MalformedJson, BadRequest {
             if (!cursor.nextMember()) {
-                int missing = Integer.numberOfTrailingZeros(~seen);
-                if (missing < required) {
-                    throw Problem.INVALID_FIELD.because(names.get(missing) + " is missing from " + what);
-                }
+                checkRequired();
                 return false;
             }
             name = cursor.name(names);
@@ -60,6 +59,19 @@ final class JsonReader {
             }
             seen |= 1 << index;
             return true;
+        }
+
+        private void checkRequired() throws BadRequest {
+            int wrong = Integer.numberOfTrailingZeros(replacement == null ? ~seen : seen);
+            if (wrong < required) {
+                throw Problem.INVALID_FIELD.because(names.get(wrong)
+                        + (replacement == null ? " is missing from " + what : " cannot be given with " + replacement));
+            }
+        }
+
+        /** The present member stands for all that are required, so none of those may be given. */
+        void replacesTheRequired() {
+            replacement = name;
         }
 
         String name() {

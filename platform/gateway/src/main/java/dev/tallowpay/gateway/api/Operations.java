@@ -71,7 +71,8 @@ final class Operations {
             case LIST_EVENTS -> request.setListEvents(Paging.history(target));
             case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));
             case CLOSE_KEY -> request.setCloseKey(NOTHING).setKey(keyIn(target));
-            case OPENAPI, READY, FIT -> throw new IllegalArgumentException("no tier serves " + target.route());
+            case MAKE_OFFER, OPENAPI, READY, FIT ->
+                throw new IllegalArgumentException("no tier serves " + target.route());
         };
     }
 

@@ -6,11 +6,14 @@ import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.json.JsonWriter;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.OrderStatus;
+import dev.tallowpay.store.api.v4.Terms;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -74,9 +77,30 @@ final class Pages {
                 });
         json.member("captured", status.getCaptured());
         json.member("refunded", status.getRefunded());
-        if (status.getState() == OrderStatus.State.HELD) {
-            json.member("expires", timestamps.format(sale.getTimeMs() + TimeUnit.SECONDS.toMillis(sale.getHoldS())));
+        if (sale.hasTerms()) {
+            terms(sale.getTerms());
+            json.member("fee_captured", status.getFee());
+            json.member("fee_refunded", status.getFeeRefunded());
         }
+        if (status.getState() == OrderStatus.State.UNFUNDED) {
+            json.member("expires", timestamps.format(sale.getTerms().getExpiresMs()));
+        } else if (status.getState() == OrderStatus.State.HELD) {
+            long sinceSale = sale.getTimeMs() + TimeUnit.SECONDS.toMillis(sale.getHoldS());
+            json.member("expires", timestamps.format(sale.getTerms().getCard() ? status.getHeldUntilMs() : sinceSale));
+        }
+    }
+
+    private void terms(Terms terms) {
+        json.beginArray("adjustments");
+        for (Adjustment adjustment : terms.getAdjustmentsList()) {
+            json.beginObject();
+            json.member("kind", adjustment.getKind().name().toLowerCase(Locale.ROOT));
+            json.member("amount", adjustment.getAmount());
+            json.endObject();
+        }
+        json.endArray();
+        json.member("fee", terms.getFee());
+        json.member("funding", terms.getCard() ? "card" : "balance");
     }
 
     private void event(Event event) {
@@ -99,6 +123,12 @@ final class Pages {
         json.member("change", entry.getChange());
         if (entry.getHeldChange() != 0) {
             json.member("held_change", entry.getHeldChange());
+        }
+        if (entry.getFeeChange() != 0) {
+            json.member("fee_change", entry.getFeeChange());
+        }
+        if (entry.hasTerms()) {
+            terms(entry.getTerms());
         }
         json.member("counterparty", Names.subject(entry.getCounterparty()));
         switch (entry.getKind()) {

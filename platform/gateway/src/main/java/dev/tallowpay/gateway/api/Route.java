@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.http.Inbound;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 enum Route {
     CHECKOUT("POST", "/v1/checkouts", OperationCase.CHECKOUT),
     QUOTE("POST", "/v1/quotes", OperationCase.QUOTE),
+    /** To the inner tiers it is its shopper's quote. */
+    MAKE_OFFER("POST", "/v1/offers", OperationCase.QUOTE),
     ADD_TO_CART("POST", "/v1/cart/items", OperationCase.ADD_TO_CART),
     READ_CART("GET", "/v1/cart", OperationCase.READ_CART),
     REMOVE_FROM_CART("DELETE", "/v1/cart/items/{merchant}/{sku}", OperationCase.REMOVE_FROM_CART),
@@ -74,6 +77,10 @@ enum Route {
 
     boolean takes(Inbound request) {
         return request.methodIs(method) || (method.equals("GET") && request.methodIs("HEAD"));
+    }
+
+    boolean permits(Party caller) {
+        return this == MAKE_OFFER ? caller == Party.OPERATOR : Requests.permitted(caller, operation);
     }
 
     /** Whether answers carry an {@code Outcome}. */

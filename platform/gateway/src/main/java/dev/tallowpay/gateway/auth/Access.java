@@ -11,10 +11,12 @@ import java.util.Optional;
  *
  * @param corsOrigins as browsers spell them in the {@code Origin} header
  * @param limits requests a second over all gateways, by subject
+ * @param requiresOffers whether a checkout needs an offer
  */
-public record Access(List<Issuer> issuers, List<String> corsOrigins, Map<String, Integer> limits) {
+public record Access(
+        List<Issuer> issuers, List<String> corsOrigins, Map<String, Integer> limits, boolean requiresOffers) {
     public Access(List<Issuer> issuers, List<String> corsOrigins) {
-        this(issuers, corsOrigins, Map.of());
+        this(issuers, corsOrigins, Map.of(), false);
     }
 
     /** Why no caller can have this subject. */
@@ -29,6 +31,7 @@ public record Access(List<Issuer> issuers, List<String> corsOrigins, Map<String,
         return new Access(
                 issuers.stream().filter(other.issuers::contains).toList(),
                 corsOrigins.stream().filter(other.corsOrigins::contains).toList(),
-                lower);
+                lower,
+                requiresOffers || other.requiresOffers);
     }
 }

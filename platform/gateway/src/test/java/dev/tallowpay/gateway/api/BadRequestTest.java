@@ -177,7 +177,7 @@ class BadRequestTest {
                         .containsEntry("content-type", "application/problem+json")
                         .containsKey("x-request-id");
                 boolean read =
-                        bad.call().method().equals("GET") || bad.call().target().startsWith("/v1/quotes");
+                        bad.call().method().equals("GET") || bad.call().target().matches("/v1/(quotes|offers).*");
                 assertThat(answer.headers().get("outcome")).isEqualTo(read ? null : "refused");
                 assertThat(EDGE.waiting()).isZero();
             }

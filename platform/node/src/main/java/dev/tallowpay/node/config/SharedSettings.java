@@ -45,7 +45,7 @@ public record SharedSettings(Access access, String catchUp, Optional<TracingSett
                 .collect(
                         Collectors.toMap(key -> key.substring(LIMIT.length()), key -> Integer.valueOf(get.apply(key))));
         return new SharedSettings(
-                new Access(issuers, origins, limits),
+                new Access(issuers, origins, limits, get.apply("offers").equals("required")),
                 keys.getOrDefault("catch_up", "paced"),
                 Optional.ofNullable(keys.get("tracing"))
                         .map(endpoint -> new TracingSettings(
@@ -62,6 +62,9 @@ public record SharedSettings(Access access, String catchUp, Optional<TracingSett
         });
         keys.put("cors_origins", String.join(" ", access.corsOrigins()));
         access.limits().forEach((subject, limit) -> keys.put(LIMIT + subject, limit.toString()));
+        if (access.requiresOffers()) {
+            keys.put("offers", "required");
+        }
         for (int index = 0; index < access.issuers().size(); index++) {
             Issuer issuer = access.issuers().get(index);
             String prefix = "issuer." + index;

@@ -46,10 +46,15 @@ final class GatewayAccess {
         return access.limits();
     }
 
+    boolean requiresOffers() {
+        return access.requiresOffers();
+    }
+
     /** Call on the loop. The change is in force when this returns, since the next heartbeat says so. */
     void follow(ClusterState view, GatewayRole gateway) {
         Access next = accessIn(view);
         gateway.limit(next.limits());
+        gateway.features().requireOffers(next.requiresOffers());
         if (!next.issuers().equals(access.issuers()) || view.getSpec().getIssuerRemovals() != removals) {
             if (signIn != null) {
                 // It answers the requests that wait for it first.

@@ -69,6 +69,7 @@ public final class GatewayCode {
         System.gc();
         GatewayRole role = GatewayRole.start(node, settings, tracing.around(edge));
         role.limit(access.limits());
+        role.features().requireOffers(access.requiresOffers());
         role.drained(drainedAtStart);
         role.features().useFormat(formatAtStart);
         return new TierCode() {

@@ -12,6 +12,7 @@ import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.api.Features;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.http.IoThreads;
@@ -162,6 +163,10 @@ public final class TestGateway implements AutoCloseable {
 
     public InetSocketAddress address() {
         return address;
+    }
+
+    public Features features() {
+        return role.features();
     }
 
     public Socket socket() throws IOException {

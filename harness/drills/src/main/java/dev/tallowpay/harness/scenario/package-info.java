@@ -1,0 +1,2 @@
+/** Reads scenario files. Every mistake is reported with its line, before anything starts. */
+package dev.tallowpay.harness.scenario;

@@ -1,0 +1,2 @@
+/** Samples who is calling, for {@code top}, and holds named callers to their limits over all gateways. */
+package dev.tallowpay.gateway.callers;

@@ -1,0 +1,2 @@
+/** Checks a command, and reads it where it lies. */
+package dev.tallowpay.store.requests;

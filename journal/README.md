@@ -140,6 +140,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 - [Alerts](alerts.md): a page within 45 s that names the tier, and a signal to scale on.
 - [Levers](levers.md): naming a caller, limiting it, and draining a host.
+- [Headroom](headroom.md): how `status` estimates it, and which way it errs.
 - [Process control](process-control.md): a folder, and no supervisor.
 - [Cluster folders](cluster-folders.md): copied, edited and mixed ones.
 - [Backup](backup.md): one cut across all shards.

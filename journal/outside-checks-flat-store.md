@@ -32,7 +32,7 @@ The books balanced after each run and restore. A restore was compared by the eve
 
 In the second run, the new group had filters of over 1 MiB when all replicas were killed, which is the size from which they are loaded late. The first group's scans had not been compared again when that run ended, about 80 s after its last kill.
 
-Two earlier attempts were given up for faults of the test itself: carts of products that did not exist, and a misnamed step. In one, a load without `Began-Ms` could not rise from about 10 large baskets a second, on 309f02a3 and during the upgrade. It reached 1,000 once dated requests came. That looks like a ceiling on undated requests, and was not examined.
+Two earlier attempts were given up for faults of the test itself: carts of products that did not exist, and a misnamed step. In one, a load without `Began-Ms` could not rise from about 10 large baskets a second, on 309f02a3 and during the upgrade. It reached 1,000 once dated requests came. That looks like a ceiling on undated requests, and was not examined then. A later run of that shape was held at its earlier 60 a second for 30 s, and then rose to 3,200. The log named the usual ceiling after a silence.
 
 ## What reading suggested
 

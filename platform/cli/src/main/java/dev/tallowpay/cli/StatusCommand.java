@@ -12,6 +12,7 @@ import dev.tallowpay.cluster.remote.Checkup;
 import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
+import dev.tallowpay.cluster.remote.Headroom;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.Response;
@@ -23,13 +24,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Lists the nodes of all hosts, with leaders, lag, and who is shedding why.")
+@Command(
+        name = "status",
+        description = "Lists the nodes of all hosts, with leaders, lag, who is shedding why, and the headroom.")
 final class StatusCommand implements Runnable {
     private static final String ROW = "%-12s %-8s %8s  %s";
     private static final Set<String> IN_COLUMNS =
@@ -37,6 +41,9 @@ final class StatusCommand implements Runnable {
 
     private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration LEADER_PATIENCE = Duration.ofSeconds(3);
+
+    /** Linux counts idle time in steps of 10 ms. */
+    private static final Duration HEADROOM_WINDOW = Duration.ofMillis(500);
 
     @Mixin
     private ClusterDir dir = new ClusterDir();
@@ -74,6 +81,11 @@ final class StatusCommand implements Runnable {
         if (running) {
             advise(cluster);
         }
+        if (running && !check) {
+            tellHeadroom(
+                    cluster,
+                    layout.allSlots().stream().filter(answers::containsKey).toList());
+        }
         require(new Checkup(layout.allSlots(), answers).faults(layout.groups()));
     }
 
@@ -81,6 +93,17 @@ final class StatusCommand implements Runnable {
         if (check && !faults.isEmpty()) {
             throw new ClusterException("the cluster does not serve every caller.\n" + String.join("\n", faults));
         }
+    }
+
+    /**
+     * Measured last, so that this command's own start does not count. It goes to standard error, since scripts take each
+     * line of a healthy cluster's output for a node.
+     */
+    private static void tellHeadroom(Cluster cluster, List<Slot> nodes) {
+        Consoles consoles = new Consoles(cluster);
+        Map<Slot, JsonNode> before = consoles.askAll(nodes, PATIENCE, "status");
+        LockSupport.parkNanos(HEADROOM_WINDOW.toNanos());
+        Headroom.between(before, consoles.askAll(nodes, PATIENCE, "status")).ifPresent(System.err::println);
     }
 
     private static void advise(Cluster cluster) {

@@ -3,6 +3,7 @@ package dev.tallowpay.node;
 import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.tls.CertificateWatch;
 import dev.tallowpay.rpc.Console;
+import dev.tallowpay.rpc.CpuTimes;
 import dev.tallowpay.rpc.LinkPort;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -108,6 +110,18 @@ public final class Health {
         facts.put("build", Build.VERSION);
         facts.putAll(certificates.facts());
         more.get().forEach(facts::putIfAbsent);
+        cpuTotals().ifPresent(totals -> facts.put("cpu", totals));
         return facts;
+    }
+
+    /** Empty while the process can open no file, which is when its other facts matter most. */
+    private static Optional<Map<String, Long>> cpuTotals() {
+        try {
+            CpuTimes times = CpuTimes.read(System.nanoTime());
+            return Optional.of(
+                    Map.of("at_ns", times.atNanos(), "loop_ns", times.wantedNanos(), "idle_ns", times.idleNanos()));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 }

@@ -12,12 +12,12 @@ import java.util.List;
  * @param wantedNanos for how long the calling thread has run, or waited for a CPU
  * @param idleNanos for how long the average CPU that it may use has been idle
  */
-record CpuTimes(long atNanos, long wantedNanos, long idleNanos) {
+public record CpuTimes(long atNanos, long wantedNanos, long idleNanos) {
     private static final long NANOS_PER_TICK = 10_000_000;
     private static final String ALLOWED = "Cpus_allowed_list:";
 
     /** Takes about 0.1 ms. */
-    static CpuTimes read(long now) throws IOException {
+    public static CpuTimes read(long now) throws IOException {
         String[] thread = lines("/proc/thread-self/schedstat").getFirst().split(" ", -1);
         return new CpuTimes(
                 now,

@@ -31,6 +31,7 @@ class OnCallTest extends CommandTest {
         tallowpay("up", "--dir", d, "--topology", "tiny").ok();
         Cluster cluster = Cluster.open(d);
         awaitPassingCheck(d);
+        assertThat(tallowpay("status", "--dir", d).err()).contains("Headroom: ");
 
         tallowpay("stop", "--dir", d, "store-0").ok();
         awaitPassingCheck(d);

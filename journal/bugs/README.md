@@ -1,6 +1,7 @@
 # Bugs
 
 One entry for each bug: how it showed, its cause, its fix and its test. The [known issues](../../docs/known-issues.md) are those still open.
+A fixed bug's script is deleted once a test in CI stands for it. Those of the API, the clients and the edge are in commit b8cabaf6, under `harness/finds`.
 
 ## The store and replication
 

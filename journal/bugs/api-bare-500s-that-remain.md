@@ -4,7 +4,7 @@
 
 | Case | Calls with a bare 500 | Cause, from the code |
 |---|--:|---|
-| [Spring's read timeout falls within a body](../../harness/finds/api-spring-timeout-in-body-gives-500/run) | 20 of 20 | Spring closes the stream, which looks like a reader that has had enough. |
-| [A Jersey resource is asynchronous, or reached by a forward](../../harness/finds/api-jersey-async-refusal-becomes-500/run) | 100 of 100 each | Jersey sends the 500 before the filter can see the exception, and there it cannot be held back. |
+| Spring's read timeout falls within a body | 20 of 20 | Spring closes the stream, which looks like a reader that has had enough. |
+| A Jersey resource is asynchronous, or reached by a forward | 100 of 100 each | Jersey sends the 500 before the filter can see the exception, and there it cannot be held back. |
 
 Both are fixed: see [Spring](api-spring-timeout-in-body-gives-500.md) and [Jersey](api-jersey-async-refusal-becomes-500.md).

@@ -9,7 +9,7 @@
 **Fix.** The engine calls `closeAll` only while its private flag `receivedShutdown` is clear. `TlsHalfClose` sets the flag at the start, asks BoringSSL after each read whether the alert has come, and then treats it as a FIN. It
 does so for TLS 1.2 as well, since one read can hold the end of the handshake, a request and the alert.
 
-**Test.** `TlsHalfCloseTest`: six of its eight cases failed before. [The script](../../harness/finds/api-tls-half-close-loses-answer/run) now gets 20 answers of 20, also with `--control` and `--fin`.
+**Test.** `TlsHalfCloseTest`: six of its eight cases failed before. The script now gets 20 answers of 20, also with `--control` and `--fin`.
 
 **Cost.** One native call for each read, and reliance on a private field of Netty. If a later Netty renames it, every test of TLS at the gateway fails.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The fork lasts only while the call starts. [The whole account](adapters-three-leads.md#the-fork-ran-a-queued-call-as-another-user) has the rest.
 
-**Test.** [The script](../../harness/finds/clients-grpc-queued-call-runs-as-another/run), and `QueuedCallTest`.
+**Test.** The script, and `QueuedCallTest`.

@@ -15,6 +15,6 @@ A send that got `invalid_token` or `forbidden` binds nobody, so the right token 
 | One token for all attempts | A long patience outlasts a provider's token. |
 | The first token for later sends too | One person would be told `APPLIED` for what another had paid, perhaps after signing out. |
 
-**Tests.** `OneAccountTest`, and [the script](../../harness/finds/clients-retry-pays-from-another-account/run). Both failed before.
+**Tests.** `OneAccountTest`, and the script. Both failed before.
 
 **Cost.** If a provider's `iss` changes between two sends, the write must be rebuilt with `withKey`. Tokens that are no JWT, which only a proxy that exchanges them could take, are not renewed within a call, and cannot be compared between sends.

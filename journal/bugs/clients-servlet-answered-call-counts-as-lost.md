@@ -8,4 +8,4 @@
 
 **Fix.** The client first tells the route that it is passing the reply on. [The whole account](api-jersey-async-refusal-becomes-500.md#an-answered-call-counted-as-lost) has the rest.
 
-**Test.** [The script](../../harness/finds/clients-servlet-answered-call-counts-as-lost/run), and `GuardedHttpClientTest.onlyAReplyThatIsThrownIsTheErrandsLatestTrouble`.
+**Test.** The script, and `GuardedHttpClientTest.onlyAReplyThatIsThrownIsTheErrandsLatestTrouble`.

@@ -16,7 +16,7 @@ A call that is still waiting or booked counts for nothing, so a stall that calle
 - Failing `/readyz` would empty a balancer's pool when the whole tier stalls.
 - Moving after a refusal would take a ticket away from the gateway that booked it. Moving only new calls would, in every stall, take away the first attempts that earn the waiting calls' retries.
 
-**Test.** `TallowpayClientTest.leavesAGatewayThatServesNothingForOneThatServes` and `aWriteThatIsSentAgainElsewhereSaysThatItIsARetryAndStaysUnknown`, which failed before, and `HomeTest`. In [the script](../../harness/finds/clients-stay-with-cut-off-gateway/run), each client at that gateway now loses two calls, and then none.
+**Test.** `TallowpayClientTest.leavesAGatewayThatServesNothingForOneThatServes` and `aWriteThatIsSentAgainElsewhereSaysThatItIsARetryAndStaysUnknown`, which failed before, and `HomeTest`. In the script, each client at that gateway now loses two calls, and then none.
 
 **In a stall of all.** 41 clients sent 200 checkouts a second to three gateways, half of them from one client. The old and the new client ran side by side, on four shared cores. These are whole runs' attempts, not windows:
 

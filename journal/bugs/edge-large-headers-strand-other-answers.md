@@ -8,6 +8,6 @@
 
 **Fix.** It now drops only `HEADERS`, `CONTINUATION` and `DATA`, frame by frame, and heeds the rest.
 
-**Test.** `Http2RulesTest.windowsStillWidenAfterAHeaderBlockTooLargeToDecode`, which timed out before. [The tester's script](../../harness/finds/edge-large-headers-strand-other-answers/run) now holds.
+**Test.** `Http2RulesTest.windowsStillWidenAfterAHeaderBlockTooLargeToDecode`, which timed out before. The tester's script now holds.
 
 **Cost.** None.

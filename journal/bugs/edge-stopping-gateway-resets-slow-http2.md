@@ -9,7 +9,7 @@ fault for a caller who pipelines: it waited a fixed second after `Connection: cl
 
 **Fix.** Both protocols close through `Linger`. It ends the output and drops further input. It closes when the caller does, or when the caller's TCP has acknowledged the end and a caller who still sends has had a second to read.
 
-**Test.** `LingerTest`, which failed before for both protocols. [The script](../../harness/finds/edge-stopping-gateway-resets-slow-http2/run) now loses no answer.
+**Test.** `LingerTest`, which failed before for both protocols. The script now loses no answer.
 
 **Cost.** A slow caller can keep a stop waiting up to the drain's limit of 31 s. One that has vanished keeps it for 1 to 5 s.
 

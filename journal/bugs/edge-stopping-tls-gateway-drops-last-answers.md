@@ -8,6 +8,6 @@
 
 **Fix.** `Linger` flushes before it closes TLS.
 
-**Test.** `LingerTest.theLastAnswerOverTlsLeavesBeforeTheAlert` failed before, as did the HTTP/2 cases of `TlsHalfCloseTest`. [The script](../../harness/finds/edge-stopping-tls-gateway-drops-last-answers/run) now loses no answer in three stops, nor with `--control`.
+**Test.** `LingerTest.theLastAnswerOverTlsLeavesBeforeTheAlert` failed before, as did the HTTP/2 cases of `TlsHalfCloseTest`. The script now loses no answer in three stops, nor with `--control`.
 
 **Cost.** The last frames and the alert leave in two writes.

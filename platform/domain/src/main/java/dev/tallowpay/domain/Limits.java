@@ -31,5 +31,8 @@ public final class Limits {
     public static final int DEFAULT_PAGE = 100;
     public static final int MAX_PAGE = 500;
 
+    /** Spelled in 6,000 characters, it leaves room for the rest of a request's head. */
+    public static final int MAX_FEED_CURSOR_BYTES = 4_496;
+
     private Limits() {}
 }

@@ -26,7 +26,8 @@ public final class Requests {
             case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD, CLOSE_KEY -> Flow.PAYMENT;
             case OFFERED_CHECKOUT, BARRED_CHECKOUT, FUND -> Flow.PAYMENT;
             case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, OPERATION_NOT_SET -> Flow.ACCOUNT;
-            case WATCH -> Flow.EVENT_WAIT;
+            case READ_ANY_ORDER -> Flow.ACCOUNT;
+            case WATCH, READ_FEED -> Flow.EVENT_WAIT;
         };
     }
 
@@ -46,7 +47,7 @@ public final class Requests {
             case SET_PRICE, REMOVE_PRODUCT, CHANGE_STOCK, READ_PRODUCT, LIST_PRODUCTS, REFUND, CAPTURE, VOID_HOLD ->
                 caller == Party.MERCHANT;
             case QUOTE, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART, READ_CART, CHECKOUT -> caller == Party.SHOPPER;
-            case TOP_UP, FUND -> caller == Party.OPERATOR;
+            case TOP_UP, FUND, READ_ANY_ORDER, READ_FEED -> caller == Party.OPERATOR;
             case PAYOUT -> caller != Party.OPERATOR;
             case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, CLOSE_KEY -> true;
             case PRICED_CHECKOUT, OFFERED_CHECKOUT, BARRED_CHECKOUT, WATCH, OPERATION_NOT_SET -> false;

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway;
 
 import dev.tallowpay.domain.EventWaits;
+import dev.tallowpay.domain.FeedReaders;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayRole implements Role {
     private final Edge edge;
     private final EventWaits waits;
+    private final FeedReaders feed;
     private final Health health;
     private final HttpServer server;
     private final Cors cors;
@@ -47,6 +49,7 @@ public final class GatewayRole implements Role {
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
         this.edge = edge;
         this.waits = new EventWaits(node);
+        this.feed = new FeedReaders(node);
         this.health = new Health(node);
         edge.reportTo(health);
         this.home = node.loop();
@@ -69,7 +72,7 @@ public final class GatewayRole implements Role {
                     traffic,
                     health::view,
                     placement::get,
-                    link.waitingIn(waits),
+                    link.waitingIn(waits).readingIn(feed),
                     loop.roughClock(),
                     metrics);
         };
@@ -160,6 +163,7 @@ public final class GatewayRole implements Role {
         draining = true;
         edge.leaving();
         waits.close();
+        feed.close();
         server.drain(Api.MAX_BUDGET, stopped);
     }
 }

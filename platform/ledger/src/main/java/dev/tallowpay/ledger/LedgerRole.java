@@ -67,6 +67,8 @@ public final class LedgerRole implements Role {
             case PAYOUT -> Payments.payOut(exchange);
             case READ_ACCOUNT -> readAccount(exchange);
             case READ_ORDER -> Orders.read(exchange);
+            case READ_ANY_ORDER -> Orders.readAsItsMerchant(exchange);
+            case READ_FEED -> FeedRound.read(node, exchange);
             case LIST_ORDERS -> Orders.list(exchange);
             case LIST_EVENTS -> history.listEvents(exchange);
             case WATCH -> history.watch(exchange);

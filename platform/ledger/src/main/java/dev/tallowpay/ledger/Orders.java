@@ -68,8 +68,32 @@ final class Orders {
     }
 
     static void read(Exchange exchange) {
-        String id = exchange.request().getReadOrder().getOrderId();
-        Span caller = exchange.view().caller();
+        read(
+                exchange,
+                exchange.request().getReadOrder().getOrderId(),
+                exchange.view().caller());
+    }
+
+    /** The id names only the shopper, whose copy names the merchant. */
+    static void readAsItsMerchant(Exchange exchange) {
+        String id = exchange.request().getReadAnyOrder().getOrderId();
+        OrderId order = OrderIds.parse(id);
+        if (order == null) {
+            exchange.answer(Rejection.Reason.UNKNOWN_ORDER);
+            return;
+        }
+        exchange.query(OrderIds.shopperOf(order), Query.newBuilder().setOrder(order), bytes -> {
+            Answer answer = Trusted.parse(Answer.parser(), bytes);
+            if (answer.hasFindings()) {
+                Entry sale = answer.getFindings().getOrder().getSale().getEntry();
+                read(exchange, id, Span.of(Names.subject(sale.getCounterparty())));
+            } else {
+                exchange.passOnRejection(bytes);
+            }
+        });
+    }
+
+    private static void read(Exchange exchange, String id, Span caller) {
         boolean sold = Party.MERCHANT.isKindOf(caller);
         OrderId order = sold ? OrderIds.parse(id, caller) : OrderIds.parse(id);
         if (order == null || !(sold || OrderIds.shopperOf(order).text().equals(caller.text()))) {
@@ -79,10 +103,11 @@ final class Orders {
         exchange.query(caller, Query.newBuilder().setOrder(order), bytes -> {
             Answer answer = Trusted.parse(Answer.parser(), bytes);
             if (sold && (isUnknown(answer) || answer.getFromOldData())) {
-                readShoppersCopy(exchange, order, answer.getFromOldData());
+                readShoppersCopy(exchange, caller, order, answer.getFromOldData());
             } else if (answer.hasFindings()) {
                 show(
                         exchange,
+                        caller,
                         order,
                         answer,
                         sale -> OrderIds.of(caller.text(), sale).equals(id));
@@ -93,8 +118,7 @@ final class Orders {
     }
 
     /** A shopper can tell its merchant of an order sooner than settlement does. */
-    private static void readShoppersCopy(Exchange exchange, OrderId order, boolean merchantsIsOld) {
-        String merchant = exchange.view().caller().text();
+    private static void readShoppersCopy(Exchange exchange, Span merchant, OrderId order, boolean merchantsIsOld) {
         Runnable unsure = () -> exchange.answer(Rejection.Reason.ORDER_NOT_SETTLED);
         exchange.with(exchange.call(), _ -> unsure.run())
                 .query(OrderIds.shopperOf(order), Query.newBuilder().setOrder(order), bytes -> {
@@ -102,9 +126,10 @@ final class Orders {
                     if (answer.hasFindings()) {
                         show(
                                 exchange,
+                                merchant,
                                 order,
                                 answer,
-                                sale -> Names.subject(sale.getCounterparty()).equals(merchant));
+                                sale -> Names.subject(sale.getCounterparty()).equals(merchant.text()));
                     } else if (isUnknown(answer)) {
                         exchange.deny(Rejection.Reason.UNKNOWN_ORDER, merchantsIsOld || answer.getFromOldData());
                     } else {
@@ -118,18 +143,20 @@ final class Orders {
     }
 
     /** The store finds an order by its shopper and serial alone, so it may be one with another merchant than was asked for. */
-    private static void show(Exchange exchange, OrderId id, Answer answer, Predicate<Entry> wanted) {
+    private static void show(Exchange exchange, Span party, OrderId id, Answer answer, Predicate<Entry> wanted) {
         Order order = answer.getFindings().getOrder();
         Entry sale = order.getSale().getEntry();
         if (answer.getFromOldData()) {
             exchange.answer(Rejection.Reason.HISTORY_LOST);
         } else if (wanted.test(sale)) {
             Entry.Builder shown = sale.toBuilder().setStatus(order.getStatus());
-            if (Party.MERCHANT.isKindOf(exchange.view().caller())) {
+            if (Party.MERCHANT.isKindOf(party)) {
                 // It may be the shopper's copy.
                 shown.setCounterparty(Names.shopper(id.getShopper()));
             }
-            exchange.answer(Response.newBuilder().setOrder(shown));
+            exchange.answer(Response.newBuilder()
+                    .setOrder(shown)
+                    .setSeenBy(party.hasBytesOf(exchange.view().caller()) ? "" : party.text()));
         } else {
             exchange.answer(Rejection.Reason.UNKNOWN_ORDER);
         }

@@ -80,6 +80,8 @@ public final class PricingRole implements Role {
                     LIST_ORDERS,
                     LIST_EVENTS,
                     WATCH,
+                    READ_ANY_ORDER,
+                    READ_FEED,
                     LOOK_UP_KEY,
                     CLOSE_KEY -> ledger.call(exchange.call(), exchange.done());
             case PRICED_CHECKOUT, OPERATION_NOT_SET ->

@@ -2,6 +2,7 @@ package dev.tallowpay.tiers;
 
 import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.domain.EventWaits;
+import dev.tallowpay.domain.FeedReaders;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.Response;
@@ -23,6 +24,11 @@ import dev.tallowpay.rpc.sim.VirtualTime;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Move;
+import dev.tallowpay.store.api.v4.ObjectRef;
+import dev.tallowpay.store.history.SectionSource;
+import dev.tallowpay.store.state.LaggingHistory;
+import dev.tallowpay.store.state.PromptHistory;
+import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,10 +36,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +64,7 @@ final class World implements AutoCloseable {
     final List<Shard> shards = new ArrayList<>();
 
     final EventWaits waits;
+    final FeedReaders feed;
 
     /** Runs when a shard has served a call, before the reply leaves. */
     Shard.Observer onServed = (_, _) -> {};
@@ -76,6 +85,8 @@ final class World implements AutoCloseable {
     private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
     private final Map<Enum<?>, Integer> served = new HashMap<>();
     private final CreditWait credits;
+    private final Map<ObjectRef, byte[]> archive = new ConcurrentHashMap<>();
+    private final boolean sealsLag;
     private Roster roster;
     private int attempts;
 
@@ -84,6 +95,12 @@ final class World implements AutoCloseable {
     }
 
     World(long seed, int pricingNodes, int ledgerNodes, int shardCount, PricingSettings settings) throws IOException {
+        this(seed, pricingNodes, ledgerNodes, shardCount, settings, false);
+    }
+
+    World(long seed, int pricingNodes, int ledgerNodes, int shardCount, PricingSettings settings, boolean sealsLag)
+            throws IOException {
+        this.sealsLag = sealsLag;
         random = new Random(seed);
         network = new Network(random);
         placement = new Placement(shardCount);
@@ -105,13 +122,19 @@ final class World implements AutoCloseable {
         var edge = new FakeNode(this, slots(Tier.GATEWAY, 1).getFirst(), gateway, new PrometheusRegistry());
         credits = new CreditWait(edge);
         waits = new EventWaits(edge);
+        feed = new FeedReaders(edge);
     }
 
     /** It holds no slots, and the map never says that it does. */
     void addShard() throws IOException {
         startShard();
+        listShards(shards.size());
+    }
+
+    /** The map has only the first so many from now on. */
+    void listShards(int count) {
         roster = new Roster(
-                Stream.of(roster.tier(Tier.PRICING), roster.tier(Tier.LEDGER), slots(Tier.STORE, shards.size() * 3))
+                Stream.of(roster.tier(Tier.PRICING), roster.tier(Tier.LEDGER), slots(Tier.STORE, count * 3))
                         .flatMap(List::stream)
                         .toList(),
                 roster.slots());
@@ -262,7 +285,13 @@ final class World implements AutoCloseable {
 
     private void startShard() throws IOException {
         int number = shards.size();
-        shards.add(new Shard(time, folder.resolve("shard-" + number), number, placement.shards(), (call, request) -> {
+        Path own = folder.resolve("shard-" + number);
+        SectionSource archived = (object, offset, bytes, _) ->
+                Arrays.copyOfRange(archive.get(object), (int) offset, (int) offset + bytes);
+        StateMachine state = sealsLag
+                ? LaggingHistory.openState(own, number, placement.shards(), archived, random.nextLong())
+                : PromptHistory.openState(own, number, placement.shards());
+        shards.add(new Shard(time, state, archive, (call, request) -> {
             served.merge(
                     request.hasQuery()
                             ? request.getQuery().getKindCase()

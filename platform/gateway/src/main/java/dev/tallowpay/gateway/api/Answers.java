@@ -207,6 +207,11 @@ final class Answers {
                         Problem.INVALID_FIELD.because(
                                 "after lies beyond the end of this caller's history, or its event was lost; read again from the start"),
                         effect);
+            case FEED_PART_TOO_WIDE ->
+                to(
+                        Problem.INVALID_FIELD.because(
+                                "this part lies on too many shards; go on from this cursor in more parts"),
+                        effect);
             case ORDER_NOT_SETTLED ->
                 hinted(
                         refused(Problem.ORDER_NOT_SETTLED, effect),

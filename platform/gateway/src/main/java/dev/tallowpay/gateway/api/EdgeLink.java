@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.domain.EventWaits;
+import dev.tallowpay.domain.FeedReaders;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
@@ -8,6 +9,8 @@ import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -24,6 +27,8 @@ public final class EdgeLink {
     private static final int MAX_AHEAD = 8;
 
     private static final long NO_ROOM_TO_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long FEED_HINT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     // Under the nodes' compiler flags, a lambda that captures costs eight times what these do.
     private record Submission(Edge edge, Attempt attempt, Return done) implements Runnable {
@@ -60,6 +65,7 @@ public final class EdgeLink {
     private final Executor there;
     private final Executor back;
     private @Nullable EventWaits waits;
+    private @Nullable FeedReaders feed;
 
     private EdgeLink(Edge edge, Triage triage, boolean local, Executor there, Executor back) {
         this.edge = edge;
@@ -108,6 +114,12 @@ public final class EdgeLink {
         return this;
     }
 
+    /** Without this, the feed is read through the edge, and nobody waits for it. */
+    public EdgeLink readingIn(FeedReaders place) {
+        feed = place;
+        return this;
+    }
+
     Triage triage() {
         return triage;
     }
@@ -145,6 +157,23 @@ public final class EdgeLink {
                 attempt.cancellation().onInputEnd(reader::giveUp);
             }
         });
+    }
+
+    void readFeed(Attempt attempt, Deadline until, Consumer<Verdict> done) {
+        FeedReaders place = feed;
+        if (place == null) {
+            submit(attempt, done);
+            return;
+        }
+        Head head = attempt.head();
+        CallContext context = CallContext.of(head.flow(), head.workDeadline(), attempt.trace())
+                .withTokenKey(head.tokenKey());
+        var end = new Return(back, done);
+        there.execute(() -> attempt.cancellation()
+                .onInputEnd(place.read(
+                        new Call(context, head.shard(), attempt.body()),
+                        until,
+                        reply -> end.accept(new Verdict(reply, FEED_HINT_NANOS, null)))));
     }
 
     void dismissed(Flow flow, long arrivedAt, Cause cause) {

@@ -1,14 +1,20 @@
 package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.domain.Events;
+import dev.tallowpay.domain.FeedSlice;
 import dev.tallowpay.domain.OrderIds;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.json.JsonWriter;
+import dev.tallowpay.rpc.Trusted;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
+import dev.tallowpay.store.api.v4.FeedEvent;
+import dev.tallowpay.store.api.v4.FeedEvents;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Terms;
@@ -21,9 +27,14 @@ import java.util.function.Consumer;
 final class Pages {
     private final JsonWriter json;
     private final String caller;
-    private final Timestamps timestamps = new Timestamps();
+    private final Timestamps timestamps;
 
     Pages(JsonWriter json, String caller) {
+        this(json, caller, new Timestamps());
+    }
+
+    private Pages(JsonWriter json, String caller, Timestamps timestamps) {
+        this.timestamps = timestamps;
         this.json = json;
         this.caller = caller;
     }
@@ -40,12 +51,36 @@ final class Pages {
         json.endArray();
     }
 
+    /** Each event is as its merchant sees it, with what an operator needs besides. */
+    static void feed(JsonWriter json, FeedSlice page) {
+        Timestamps timestamps = new Timestamps();
+        json.beginArray("events");
+        for (FeedEvent event : Trusted.parse(
+                        FeedEvents.parser(), Span.of(page.getEvents().toByteArray()))
+                .getEventsList()) {
+            Entry entry = event.getEntry();
+            json.beginObject();
+            json.member(
+                    "id",
+                    new HistoryCursor(event.getSequence(), EventDigests.of(entry)).spell() + "." + event.getMerchant());
+            json.member("merchant", event.getMerchant());
+            new Pages(json, Party.MERCHANT.subject(event.getMerchant()), timestamps).event(event.getSequence(), entry);
+            if (entry.getKind() == Entry.Kind.ORDER) {
+                items(json.member("total", OrderTerms.totalOf(entry)), entry.getLinesList());
+            }
+            json.endObject();
+        }
+        json.endArray();
+        json.member("next", FeedQueries.spell(page.getNext()));
+        json.member("more", page.getMore());
+    }
+
     void orders(Events page) {
         page("orders", page, event -> order(event.getEntry()));
     }
 
     void events(Events page) {
-        page("events", page, this::event);
+        page("events", page, event -> event(event.getSequence(), event.getEntry()));
         json.member("complete_through", timestamps.format(page.getCompleteThroughMs()));
     }
 
@@ -103,9 +138,8 @@ final class Pages {
         json.member("funding", terms.getCard() ? "card" : "balance");
     }
 
-    private void event(Event event) {
-        Entry entry = event.getEntry();
-        json.member("sequence", event.getSequence());
+    private void event(long sequence, Entry entry) {
+        json.member("sequence", sequence);
         json.member(
                 "type",
                 switch (entry.getKind()) {

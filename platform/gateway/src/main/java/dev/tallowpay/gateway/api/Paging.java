@@ -69,7 +69,7 @@ final class Paging {
         return text.isEmpty() ? ifAbsent : Texts.wholeNumber(text);
     }
 
-    private static BadRequest badCursor() {
+    static BadRequest badCursor() {
         return Problem.INVALID_FIELD.because("after must be the cursor that an earlier page gave as next");
     }
 }

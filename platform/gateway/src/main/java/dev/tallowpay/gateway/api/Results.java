@@ -81,7 +81,10 @@ final class Results {
                         json.member("total", response.getQuote().getTotal()),
                         response.getQuote().getLinesList());
             case ACCOUNT -> account(json, response.getAccount(), caller);
-            case ORDER -> new Pages(json, caller).order(response.getOrder());
+            case ORDER ->
+                new Pages(json, response.getSeenBy().isEmpty() ? caller : response.getSeenBy())
+                        .order(response.getOrder());
+            case FEED -> Pages.feed(json, response.getFeed());
             case ORDERS -> new Pages(json, caller).orders(response.getOrders());
             case EVENTS -> new Pages(json, caller).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);

@@ -13,6 +13,8 @@ public record Fetch(Kind kind, Runnable read) {
         CREDITS,
         /** Many events of a feed, each of which is a read of its own. */
         STATEMENT,
+        /** A page of the feed of all orders. It waits for the archive itself. */
+        FEED,
         /** A block that only the archive has. */
         ARCHIVED
     }

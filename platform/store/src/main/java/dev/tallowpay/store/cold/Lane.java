@@ -15,6 +15,9 @@ public enum Lane {
     LOOK_UPS(4, 1_024, Duration.ofMillis(200)),
     /** A page is hundreds of reads, and these few threads bound the CPU and the disk that all readers get. */
     PAGES(4, 256, Duration.ofSeconds(1)),
+    /** The feed of all orders, apart from the pages of callers who wait. */
+    FEED(4, 256, Duration.ofMillis(500)),
+
     /** Its threads wait for the network. A slow or dead archive holds up only those who need it. */
     ARCHIVE(32, 512, Duration.ofMillis(200)),
     /** Committed entries. A follower must keep up with all of the leader's lanes for writes together. */
@@ -33,6 +36,9 @@ public enum Lane {
     public static Lane of(Flow flow, boolean write, List<Fetch> fetches) {
         if (fetches.stream().anyMatch(fetch -> fetch.kind() == Fetch.Kind.ARCHIVED)) {
             return ARCHIVE;
+        }
+        if (fetches.stream().anyMatch(fetch -> fetch.kind() == Fetch.Kind.FEED)) {
+            return FEED;
         }
         if (fetches.stream().anyMatch(fetch -> fetch.kind() == Fetch.Kind.STATEMENT)) {
             return PAGES;
@@ -53,7 +59,7 @@ public enum Lane {
 
     /** Whether its threads keep to a quarter of the CPUs. They come in bursts, which would delay the loops. */
     boolean isBackground() {
-        return this == PAGES || this == LOG;
+        return this == PAGES || this == FEED || this == LOG;
     }
 
     /** One request leaves half of the threads to others. */

@@ -9,7 +9,6 @@ import dev.tallowpay.store.history.records.SegmentRecord;
 import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.BlockReader;
 import dev.tallowpay.store.history.segment.OwnerPart;
-import dev.tallowpay.store.history.segment.SegmentFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -125,11 +124,8 @@ final class Answers {
             return;
         }
         SegmentRecord segment = published.contents().segments().get(place.segment());
+        BlockFrame frame = BlockSnapshot.download(archive, segment, place);
         try {
-            int offset = SegmentFiles.offsetIn(segment.getArchived(), place.offset());
-            byte[] read =
-                    archive.read(segment.getObject(), offset, place.bytes(), bytes -> place.confirm(bytes) != null);
-            BlockFrame frame = Objects.requireNonNull(place.confirm(read));
             OwnerPart excerpt = question.excerpt(frame.partOf(question.owner()));
             finding.excerpts().put(place, excerpt);
             findings.put(question, Objects.requireNonNullElse(findings.get(question), finding), excerpt.heapBytes());

@@ -56,6 +56,7 @@ public final class FileHistory implements History {
     private final Published published;
     private final BlockReader reader;
     private final Answers answers;
+    private final BlockSnapshot.Source blocks;
     private final Upkeep upkeep;
     private final SavedFiles savedFiles;
     private final AtomicLong waitingBytes = new AtomicLong();
@@ -91,6 +92,7 @@ public final class FileHistory implements History {
         publish();
         reader = new BlockReader(folder);
         answers = new Answers(reader, published, archive, CACHE_BYTES);
+        blocks = new BlockSnapshot.Source(reader, published, archive, CACHE_BYTES / 2);
         upkeep = new Upkeep(folder, writer, queue, this::publish, published::failed, quiet);
         committed = new Saving(name, 0);
         committed.saved = published.contents().indexes();
@@ -171,6 +173,11 @@ public final class FileHistory implements History {
     @Override
     public boolean hasEntry(Party owner, long sequence, long digest) {
         return answers.to(new Question.OfDigest(owner, sequence, digest));
+    }
+
+    @Override
+    public BlockSnapshot blocks() {
+        return new BlockSnapshot(blocks);
     }
 
     @Override

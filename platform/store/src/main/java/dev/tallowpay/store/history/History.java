@@ -79,6 +79,9 @@ public interface History extends AutoCloseable {
     /** Whether the entry, which must be in a searchable segment, has this {@linkplain EventDigests digest}. */
     boolean hasEntry(Party owner, long sequence, long digest);
 
+    /** For one who reads whole slots. */
+    BlockSnapshot blocks();
+
     /**
      * Adds a segment. Their numbers must rise.
      *

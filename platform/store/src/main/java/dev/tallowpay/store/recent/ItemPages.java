@@ -71,6 +71,17 @@ final class ItemPages {
                         + Math.min(PAGE_BYTES, pages.getLast().position());
     }
 
+    /** The address of the first item since an earlier {@link #end}. There must be one. */
+    int firstFrom(int end) {
+        return end % PAGE_BYTES < pages.get(end / PAGE_BYTES).position() ? end : (end / PAGE_BYTES + 1) * PAGE_BYTES;
+    }
+
+    /** What {@link #end} was just after this item was added. */
+    int endOf(int address) {
+        int at = address % PAGE_BYTES;
+        return address - at + Math.min(PAGE_BYTES, at + Item.sizeAt(pages.get(address / PAGE_BYTES), at));
+    }
+
     /** The items since an earlier {@link #end}, for any thread. */
     List<ByteBuffer> since(int address) {
         List<ByteBuffer> stretches = new ArrayList<>();

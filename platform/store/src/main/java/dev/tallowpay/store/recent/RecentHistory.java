@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
@@ -47,6 +49,7 @@ public final class RecentHistory {
     private final List<Segment> segments = new ArrayList<>();
 
     private final List<Segment> spare = new ArrayList<>();
+    private final Map<Segment, MerchantIndex> merchantIndexes = new HashMap<>();
     private final Arena memory;
 
     /** Those that a flush may be reading. */
@@ -167,6 +170,7 @@ public final class RecentHistory {
     public void trim() {
         while (segments.size() > 1 && oldest() < Math.min(neededFrom, history.searchableBefore())) {
 
+            merchantIndexes.remove(segments.getLast());
             spare.add(segments.removeLast());
         }
     }
@@ -199,6 +203,19 @@ public final class RecentHistory {
 
     public void endSave() {
         saving = List.of();
+    }
+
+    /** Nothing that has been sealed, or has come with an open slot, was posted later. */
+    public long sealedByMs() {
+        return open().messageBytes() > 0 ? group.getOpenSinceMs() : group.getTimeMs();
+    }
+
+    /** Of the segments from this number on, oldest first. */
+    public List<MerchantIndex> merchantIndexes(long number, boolean withTheOpenOne) {
+        return from(number).reversed().stream()
+                .filter(segment -> withTheOpenOne || segment != open())
+                .map(segment -> merchantIndexes.computeIfAbsent(segment, _ -> new MerchantIndex(segment.pages())))
+                .toList();
     }
 
     /** The number of the oldest segment that is here. */

@@ -219,7 +219,7 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public Duration tickAfter() {
-        return opened().shard().parts().upkeep.tickAfter();
+        return opened().shard().tickAfter();
     }
 
     @Override

@@ -3,8 +3,10 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.commands.Commands;
 import dev.tallowpay.store.commands.Parts;
+import dev.tallowpay.store.feed.FeedPages;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.queries.Queries;
+import java.time.Duration;
 import java.util.List;
 
 /** A shard's contents, and where they stand in the log. */
@@ -13,6 +15,7 @@ final class Shard implements AutoCloseable {
     private final GroupRecord.Builder record;
     private final Parts parts;
     private final Commands commands;
+    private final FeedPages feed;
     private final Queries queries;
     private final EntryChecksums checksums;
     private final LeaderSearch search;
@@ -22,8 +25,9 @@ final class Shard implements AutoCloseable {
         record = storage.record();
         parts = new Parts(id, record, storage.table(), storage.rows(), storage.history(), storage.recent());
         commands = new Commands(parts);
-        queries = new Queries(parts, storage.table(), record);
         checksums = new EntryChecksums(storage.table(), record.getAppliedIndex());
+        feed = new FeedPages(parts, storage.recent(), record, checksums::of);
+        queries = new Queries(parts, storage.table(), record);
         search = new LeaderSearch(parts, storage.recent(), record);
     }
 
@@ -45,6 +49,10 @@ final class Shard implements AutoCloseable {
 
     Queries queries() {
         return queries;
+    }
+
+    Duration tickAfter() {
+        return feed.awaitsATick() ? Duration.ZERO : parts.upkeep.tickAfter();
     }
 
     long appliedIndex() {

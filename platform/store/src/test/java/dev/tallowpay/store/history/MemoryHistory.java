@@ -135,6 +135,11 @@ public final class MemoryHistory implements History {
     }
 
     @Override
+    public BlockSnapshot blocks() {
+        throw new UnsupportedOperationException("lists have no blocks");
+    }
+
+    @Override
     public void archived(Archived archived) {}
 
     @Override

@@ -25,17 +25,21 @@ public final class PromptHistory {
 
     /** Opens a state machine that has such a history. */
     public static StateMachine openState(Path folder, int shard, int foundingShards) throws IOException {
+        return openState(folder, shard, foundingShards, HISTORIES);
+    }
+
+    static StateMachine openState(Path folder, int shard, int foundingShards, Histories histories) throws IOException {
         StateMachine state = new RocksStateMachine(
                 folder,
                 new ShardId(shard, new Placement(foundingShards)),
                 MemoryBudget.forHeap(256 << 20),
-                HISTORIES,
+                histories,
                 new PrometheusRegistry());
         state.reopen();
         return state;
     }
 
-    private static History around(History history) {
+    static History around(History history) {
         return proxy(History.class, (_, method, arguments) -> {
             Object result = call(history, method, arguments);
             while (method.getName().equals("seal") && history.searchableBefore() <= (long) arguments[0]) {
@@ -56,11 +60,11 @@ public final class PromptHistory {
         });
     }
 
-    private static <T> T proxy(Class<T> type, InvocationHandler calls) {
+    static <T> T proxy(Class<T> type, InvocationHandler calls) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, calls));
     }
 
-    private static Object call(Object target, Method method, Object[] arguments) throws Throwable {
+    static Object call(Object target, Method method, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException e) {

@@ -9,7 +9,9 @@ import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.files.FinishedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,31 @@ public record BlockFrame(byte[] bytes) {
             }
         }
         return OwnerPart.NONE;
+    }
+
+    /** When its segment began. */
+    public long baseMs() {
+        WireFields block = body();
+        return block.next() && block.number == Block.BASE_MS_FIELD_NUMBER ? block.varint : 0;
+    }
+
+    public record MerchantsPart(Span id, OwnerPart part) {}
+
+    /** In the block's order. */
+    public List<MerchantsPart> merchants() {
+        List<MerchantsPart> merchants = new ArrayList<>();
+        long baseMs = baseMs();
+        for (WireFields block = body(); block.next(); ) {
+            WireFields first = block.inner();
+            if (block.number == Block.OWNERS_FIELD_NUMBER && first.next()) {
+                WireFields role = first.inner();
+                if (role.next() && role.number == Party.MERCHANT_FIELD_NUMBER) {
+                    merchants.add(new MerchantsPart(
+                            new Span(bytes, role.from, role.until - role.from), new OwnerPart(block.inner(), baseMs)));
+                }
+            }
+        }
+        return merchants;
     }
 
     public void visit(BlockVisitor visitor) throws IOException {

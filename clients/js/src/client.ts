@@ -77,8 +77,13 @@ export class TallowpayClient {
   }
 
   /** Pays for the basket if it costs exactly `expected_total`, and is declined otherwise. */
-  checkout(checkout: BodyOf<"checkout">): Write<"checkout"> {
+  checkout(checkout: Schemas["Checkout"]): Write<"checkout"> {
     return this.#write("checkout", "POST", path`/v1/checkouts`, checkout);
+  }
+
+  /** For an operator. It prices the items, and stores nothing. */
+  makeOffer(terms: BodyOf<"makeOffer">): Call<"makeOffer"> {
+    return new Call(this.#link, request("makeOffer", "POST", path`/v1/offers`, terms));
   }
 
   /** Takes so much of a held order, and gives the rest back. */

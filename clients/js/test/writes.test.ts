@@ -70,7 +70,7 @@ test("a new page finds its own account's unsettled writes, and is in doubt about
   assert.deepEqual(await world.client({ storage, token: tokenOf("shopper:bob") }).unfinished(), []);
   const [found, ...others] = await world.client({ storage }).unfinished();
   assert.ok(found?.operation === "checkout");
-  assert.deepEqual([found.key, found.body.expected_total, others], [sent.key, 1299, []]);
+  assert.deepEqual([found.key, found.body, others], [sent.key, BASKET, []]);
   assert.equal(gist(await world.run(found.send())), "unknown unfair");
   assert.equal(gist(await world.run(found.send())), "applied");
   assert.equal(storage.length, 1);

@@ -3,6 +3,7 @@ package dev.tallowpay.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the API takes and returns. Money is whole minor units; times are ISO 8601, in UTC. */
@@ -65,6 +66,84 @@ public final class Messages {
         }
     }
 
+    /**
+     * What an offer adds to its lines, or takes off.
+     *
+     * @param kind "tax", "shipping" or "discount"
+     * @param amount positive, for a discount too
+     */
+    public record Adjustment(String kind, long amount) {}
+
+    /**
+     * What an operator fixes for one shopper's checkout.
+     *
+     * @param fee the operator's part of the total
+     * @param funding "balance", or "card" for an order that the operator will {@linkplain TallowpayClient#fund fund}
+     * @param expiresInS null for 900
+     */
+    public record OfferTerms(
+            String shopper,
+            String merchant,
+            List<Item> items,
+            List<Adjustment> adjustments,
+            long fee,
+            String funding,
+            @Nullable Long expiresInS) {
+        public OfferTerms(String shopper, Basket basket) {
+            this(shopper, basket.merchant(), basket.items(), List.of(), 0, "balance", null);
+        }
+
+        public OfferTerms withTax(long amount) {
+            return with(new Adjustment("tax", amount));
+        }
+
+        public OfferTerms withShipping(long amount) {
+            return with(new Adjustment("shipping", amount));
+        }
+
+        public OfferTerms withDiscount(long amount) {
+            return with(new Adjustment("discount", amount));
+        }
+
+        public OfferTerms withFee(long amount) {
+            return new OfferTerms(shopper, merchant, items, adjustments, amount, funding, expiresInS);
+        }
+
+        public OfferTerms byCard() {
+            return new OfferTerms(shopper, merchant, items, adjustments, fee, "card", expiresInS);
+        }
+
+        public OfferTerms expiringIn(Duration time) {
+            return new OfferTerms(shopper, merchant, items, adjustments, fee, funding, time.toSeconds());
+        }
+
+        private OfferTerms with(Adjustment another) {
+            List<Adjustment> all =
+                    Stream.concat(adjustments.stream(), Stream.of(another)).toList();
+            return new OfferTerms(shopper, merchant, items, all, fee, funding, expiresInS);
+        }
+    }
+
+    /** Its shopper needs {@code id} and {@code offer} to pay. */
+    public record Offer(String id, String offer, long total, String expires, List<QuotedItem> items) {}
+
+    /** An {@link Offer}'s id and text, with the options of a {@link Checkout}. */
+    public record OfferedCheckout(String id, String offer, String reference, boolean clearCart) {
+        public OfferedCheckout(String id, String offer) {
+            this(id, offer, "", false);
+        }
+
+        public OfferedCheckout withReference(String text) {
+            return new OfferedCheckout(id, offer, text, clearCart);
+        }
+
+        public OfferedCheckout clearingCart() {
+            return new OfferedCheckout(id, offer, reference, true);
+        }
+    }
+
+    public record Funded(String orderId, String requestId) {}
+
     public record QuotedItem(String sku, long quantity, long price) {}
 
     public record Quote(long total, List<QuotedItem> items) {}
@@ -114,9 +193,12 @@ public final class Messages {
      * An order as it is now.
      *
      * @param items empty for an order from before version 0.5.0
-     * @param state "paid", "held", "voided" or "expired"
+     * @param state "paid", "held", "unfunded", "voided" or "expired"
      * @param captured what the merchant has had, and so the most that it can refund
-     * @param expires null unless it is held
+     * @param expires null unless it is held or unfunded
+     * @param adjustments null unless it had an offer, and so are the rest
+     * @param feeCaptured the operator's part of {@code captured}
+     * @param feeRefunded its part of {@code refunded}
      */
     public record Order(
             String orderId,
@@ -129,7 +211,12 @@ public final class Messages {
             String state,
             long captured,
             long refunded,
-            @Nullable String expires) {}
+            @Nullable String expires,
+            @Nullable List<Adjustment> adjustments,
+            @Nullable Long fee,
+            @Nullable String funding,
+            @Nullable Long feeCaptured,
+            @Nullable Long feeRefunded) {}
 
     /** A page. Pass {@code next} for the following page, or, if the oldest came first, to poll once there is no more. */
     public record Orders(List<Order> orders, String next, boolean more) {}
@@ -137,7 +224,10 @@ public final class Messages {
     /**
      * One movement of the caller's money.
      *
-     * @param type {@code order}, {@code refund}, {@code top_up}, {@code payout}, {@code capture}, {@code void} or {@code expiry}
+     * @param type {@code order}, {@code refund}, {@code top_up}, {@code payout}, {@code capture}, {@code void}, {@code expiry},
+     *     {@code funding} or {@code fees}
+     * @param feeChange for a merchant: what went to the operator in place of its balance, or came back from there
+     * @param adjustments null unless it is an order with an offer, and so are the rest
      */
     public record Event(
             long sequence,
@@ -147,7 +237,11 @@ public final class Messages {
             @Nullable String orderId,
             String time,
             @Nullable String reference,
-            @Nullable Long heldChange) {}
+            @Nullable Long heldChange,
+            @Nullable Long feeChange,
+            @Nullable List<Adjustment> adjustments,
+            @Nullable Long fee,
+            @Nullable String funding) {}
 
     /**
      * A page, oldest first. Pass {@code next} for the following page, or to poll once there is no more.

@@ -9,7 +9,11 @@ import dev.tallowpay.client.Messages.CartAddition;
 import dev.tallowpay.client.Messages.CartLine;
 import dev.tallowpay.client.Messages.Checkout;
 import dev.tallowpay.client.Messages.Events;
+import dev.tallowpay.client.Messages.Funded;
 import dev.tallowpay.client.Messages.KeyState;
+import dev.tallowpay.client.Messages.Offer;
+import dev.tallowpay.client.Messages.OfferTerms;
+import dev.tallowpay.client.Messages.OfferedCheckout;
 import dev.tallowpay.client.Messages.Order;
 import dev.tallowpay.client.Messages.Orders;
 import dev.tallowpay.client.Messages.Payout;
@@ -130,6 +134,33 @@ public final class TallowpayClient {
             body.put("clear_cart", true);
         }
         return pay("/v1/checkouts", body, checkout.reference(), Receipt.class);
+    }
+
+    /** For an operator. It prices the items, and stores nothing. */
+    public Call<Offer> makeOffer(OfferTerms terms) {
+        return new Call<>(
+                gateways, new Request<>("POST", Target.of("/v1/offers"), false, null, Json.write(terms), Offer.class));
+    }
+
+    /** Its key is the offer's id, and no other will do. So however many of these are made, the offer pays once. */
+    public Write<Receipt> checkout(Offer offer) {
+        return checkout(new OfferedCheckout(offer.id(), offer.offer()));
+    }
+
+    public Write<Receipt> checkout(OfferedCheckout checkout) {
+        Map<String, Object> body = checkout.clearCart()
+                ? Map.of("offer", checkout.offer(), "clear_cart", true)
+                : Map.of("offer", checkout.offer());
+        return pay("/v1/checkouts", body, checkout.reference(), Receipt.class).withKey(checkout.id());
+    }
+
+    /** For an operator: pays an unfunded card order from its own account. The reference may be empty. */
+    public Write<Funded> fund(String orderId, String reference) {
+        return write(
+                "POST",
+                Target.of("/v1/orders/%s/fund", orderId),
+                Json.write(Map.of("reference", reference)),
+                Funded.class);
     }
 
     /** Takes so much of a held order, and gives the rest back. */

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Write<T> extends Call<T> {
     /** What a replay gets only if another request applied its key: this one differs, or could never have been applied. */
     private static final Set<String> OF_ANOTHER_REQUEST =
-            Set.of("key_reused", "invalid_field", "forbidden", "body_too_large");
+            Set.of("key_reused", "invalid_field", "forbidden", "body_too_large", "invalid_offer", "offer_required");
 
     Write(Gateways gateways, Request<T> request) {
         super(gateways, request);

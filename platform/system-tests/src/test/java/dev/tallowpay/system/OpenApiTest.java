@@ -76,6 +76,7 @@ class OpenApiTest {
     private static void shop(Caller caller, TestCluster running) throws IOException {
         caller.twice(200, MERCHANT, "PUT /v1/products/a", "price", "{\"price\":1299}");
         caller.expect(200, SHOPPER, "POST /v1/quotes", "-", "{" + BASKET + "}");
+        caller.expect(200, "operator:o", "POST /v1/offers", "-", "{\"shopper\":\"ann\"," + BASKET + "}");
         caller.twice(200, SHOPPER, "POST /v1/cart/items", "add", "{\"merchant\":\"m\",\"sku\":\"a\",\"quantity\":1}");
         assertThat(caller.read(SHOPPER, "/v1/cart")).contains("\"quantity\":1");
         caller.expect(200, SHOPPER, "DELETE /v1/cart/items/m/a", "remove", "");

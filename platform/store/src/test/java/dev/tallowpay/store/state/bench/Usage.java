@@ -39,7 +39,7 @@ record Usage(double calls, double flushes, double compactions, double collection
                 parts[3] / scale);
     }
 
-    private static double nanosOf(String threadName) throws IOException {
+    static double nanosOf(String threadName) throws IOException {
         double nanos = 0;
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {

@@ -6,8 +6,6 @@ import dev.tallowpay.store.api.v4.Entry;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.security.DigestException;
-import java.security.MessageDigest;
 import java.util.Arrays;
 
 /**
@@ -20,9 +18,8 @@ public final class EventDigests {
     public static final long NONE = 0;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final int SHA_256_BYTES = 32;
 
-    private final MessageDigest sha256 = Names.SHA_256.get();
+    private final ShortSha256 sha256 = ShortSha256.ofThisThread();
     private byte[] text = new byte[128];
     private int size;
 
@@ -63,12 +60,7 @@ public final class EventDigests {
             WORD.set(text, size + 1, transitMs);
             size += 1 + Long.BYTES;
         }
-        sha256.update(text, 0, size);
-        try {
-            sha256.digest(text, 0, SHA_256_BYTES);
-        } catch (DigestException e) {
-            throw new IllegalStateException("the array has room for a SHA-256", e);
-        }
+        sha256.replace(text, size);
         return (long) WORD.get(text, 0) | 1;
     }
 }

@@ -25,8 +25,6 @@ public final class Names {
     private static final Pattern BASE64_FORM = Pattern.compile("([A-Za-z0-9_-]{4}){4,}");
     public static final int SERIAL_BYTES = 12;
 
-    static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Names::newSha256);
-
     private Names() {}
 
     public static Party shopper(String id) {
@@ -84,10 +82,9 @@ public final class Names {
 
     /** The spelling is in UTF-8. */
     public static byte[] serialOfSpelling(byte[] spelling) {
-        MessageDigest digest = SHA_256.get();
-        digest.update(spelling);
-        digest.update((byte) 0);
-        return Arrays.copyOf(digest.digest(), SERIAL_BYTES);
+        byte[] text = Arrays.copyOf(spelling, Math.max(spelling.length + 1, ShortSha256.BYTES));
+        ShortSha256.ofThisThread().replace(text, spelling.length + 1);
+        return Arrays.copyOf(text, SERIAL_BYTES);
     }
 
     public static MessageDigest newSha256() {

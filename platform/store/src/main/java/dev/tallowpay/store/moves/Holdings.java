@@ -48,6 +48,7 @@ public final class Holdings {
     private final Set<Integer> detached;
     private final Set<Integer> stranding;
     private final long[] arrivedBefore = new long[Placement.SLOTS];
+    private long allArrivedBefore;
     private volatile Placement placement;
     private int shards;
     private int target;
@@ -91,6 +92,7 @@ public final class Holdings {
         stranding = new TreeSet<>(record.getStrandingList());
         for (int slot = 0; slot < record.getArrivedBeforeCount(); slot++) {
             arrivedBefore[slot] = record.getArrivedBefore(slot);
+            allArrivedBefore = Math.max(allArrivedBefore, arrivedBefore[slot]);
         }
     }
 
@@ -156,6 +158,11 @@ public final class Holdings {
     /** A search of history that ends before this segment may lack what a move has brought. */
     public long arrivedBefore(int slot) {
         return arrivedBefore[slot];
+    }
+
+    /** It seldom looks at the slot, which would miss the processor's cache. */
+    public boolean hasArrivedBefore(int slot, long segment) {
+        return segment >= allArrivedBefore || segment >= arrivedBefore[slot];
     }
 
     public Slots kept() {
@@ -364,6 +371,7 @@ public final class Holdings {
         placement = placement().merge(promised, granted::contains);
         kept = kept.minus(granted);
         granted.stream().forEach(slot -> arrivedBefore[slot] = openSegment);
+        allArrivedBefore = Math.max(allArrivedBefore, openSegment);
         store();
     }
 

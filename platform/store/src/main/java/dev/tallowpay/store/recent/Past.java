@@ -71,7 +71,7 @@ public final class Past {
 
     private void requireArrived(byte[] owner, long searchedBefore) {
         int slot = StorageKeys.slot(owner);
-        if (searchedBefore < holdings.arrivedBefore(slot)) {
+        if (!holdings.hasArrivedBefore(slot, searchedBefore)) {
             throw new NotHere(holdings.describe().toBuilder()
                     .setFrozen(
                             holdings.frozen().plus(Slots.of(IntStream.of(slot))).toBytes())

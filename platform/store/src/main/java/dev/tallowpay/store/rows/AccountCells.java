@@ -76,6 +76,10 @@ final class AccountCells implements Overlay, Cache {
         for (int i = 0; i < count; i++) {
             sum += guesses[i] == NONE ? forTheOthers.wordOf(hashes[i]) : cells.amount(guesses[i]);
         }
+        for (int i = 0; i < count; i++) {
+            int cell = Math.max(0, guesses[i]);
+            sum += changed.wordOf(cell) + clean.wordOf(cell);
+        }
         prefetched = sum;
     }
 
@@ -152,6 +156,7 @@ final class AccountCells implements Overlay, Cache {
         frozen = changed;
         changed = none;
         ChangedCells full = changes;
+        full.list();
         changes = flushing;
         flushing = full;
     }

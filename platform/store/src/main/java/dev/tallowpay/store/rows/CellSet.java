@@ -21,7 +21,11 @@ final class CellSet {
     }
 
     boolean has(int cell) {
-        return (words[cell >>> WORD_BITS] & (1L << cell)) != 0;
+        return (wordOf(cell) & (1L << cell)) != 0;
+    }
+
+    long wordOf(int cell) {
+        return words[cell >>> WORD_BITS];
     }
 
     /** One that it lacks. */

@@ -9,7 +9,7 @@ import dev.tallowpay.store.table.WriteBuffer.Write;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** The accounts that changed between two flushes, by their slots. Visiting changes nothing. */
+/** The accounts that changed between two flushes, by their slots. Once it is {@linkplain #list listed}, visiting changes nothing. */
 final class ChangedCells implements Overlay.Layer {
     private static final int[] NO_CELLS = {};
 
@@ -19,6 +19,11 @@ final class ChangedCells implements Overlay.Layer {
     private final Cells cells;
     private final int[][] slots = new int[Placement.SLOTS][];
     private final int[] sizes = new int[Placement.SLOTS];
+
+    /** Slots and cells. They join their lists together, so that their misses of the processor's cache overlap. */
+    private final long[] unlisted = new long[512];
+
+    private int unlistedCount;
     private int cellCount;
 
     ChangedCells(Cells cells) {
@@ -32,16 +37,32 @@ final class ChangedCells implements Overlay.Layer {
     }
 
     void add(int cell, byte[] owner) {
-        int slot = StorageKeys.slot(owner);
-        if (sizes[slot] == slots[slot].length) {
-            slots[slot] = Arrays.copyOf(slots[slot], Math.max(16, 2 * sizes[slot]));
+        unlisted[unlistedCount] = (long) StorageKeys.slot(owner) << Integer.SIZE | cell;
+        if (++unlistedCount == unlisted.length) {
+            list();
         }
-        slots[slot][sizes[slot]++] = cell;
         cellCount += Cells.neededFor(owner);
+    }
+
+    /** Call it before another thread visits. */
+    void list() {
+        if (unlistedCount == 0) {
+            return;
+        }
+        for (int i = 0; i < unlistedCount; i++) {
+            int slot = (int) (unlisted[i] >>> Integer.SIZE);
+            int size = sizes[slot]++;
+            if (size == slots[slot].length) {
+                slots[slot] = Arrays.copyOf(slots[slot], Math.max(16, 2 * size));
+            }
+            slots[slot][size] = (int) unlisted[i];
+        }
+        unlistedCount = 0;
     }
 
     /** Only moves need this, so it may search. */
     void remove(int cell, byte[] owner) {
+        list();
         int slot = StorageKeys.slot(owner);
         int place = 0;
         while (slots[slot][place] != cell) {
@@ -53,6 +74,7 @@ final class ChangedCells implements Overlay.Layer {
 
     @Override
     public void visit(int bucket, Consumer<Write> visitor) {
+        list();
         int slot = StorageKeys.slotIfOf(bucket, RowKind.ACCOUNT);
         if (slot < 0 || sizes[slot] == 0) {
             return;
@@ -79,6 +101,7 @@ final class ChangedCells implements Overlay.Layer {
             }
         }
         Arrays.fill(sizes, 0);
+        unlistedCount = 0;
         cellCount = 0;
     }
 }

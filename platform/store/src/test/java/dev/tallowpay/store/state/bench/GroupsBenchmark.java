@@ -5,9 +5,9 @@ import static dev.tallowpay.store.state.Build.ownersOn;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.sun.management.ThreadMXBean;
+import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
-import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.v4.Answer;
@@ -117,7 +117,8 @@ public final class GroupsBenchmark {
         byte[] pulled = count("pull", () -> groups.get(source).read(pull, millis));
         List<Receipt> receipts = new ArrayList<>();
         for (Parcel parcel : Answer.parseFrom(pulled).getFindings().getPulled().getParcelsList()) {
-            byte[] answer = commit(parcel.getDestination(), List.of(Build.deliver(parcel))).getFirst();
+            byte[] answer = commit(parcel.getDestination(), List.of(Build.deliver(parcel)))
+                    .getFirst();
             receipts.addAll(Answer.parseFrom(answer).getReceipts().getReceiptsList());
         }
         commit(source, List.of(Build.acknowledge(receipts)));
@@ -139,7 +140,8 @@ public final class GroupsBenchmark {
         Entry entry = Entry.newBuilder().setTerm(1).setPayload(payload).build();
         List<byte[]> answers = count(
                 settles ? "settling" : "checkouts",
-                () -> Entries.apply(state, state.appliedIndex() + 1, entry, Fence.open(payload), group == 0 || settles));
+                () -> Entries.apply(
+                        state, state.appliedIndex() + 1, entry, Fence.open(payload), group == 0 || settles));
         for (byte[] bytes : answers) {
             Answer answer = Answer.parseFrom(bytes);
             if (answer.hasInvalid() || answer.getDecision().hasApplied() == settles) {
@@ -154,7 +156,10 @@ public final class GroupsBenchmark {
         for (int from = 0; from < commands.size(); from += SEARCHED_TOGETHER) {
             for (Prepared prepared :
                     state.prepare(commands.subList(from, Math.min(commands.size(), from + SEARCHED_TOGETHER)), true)) {
-                logged.add(prepared instanceof Prepared.Ready ready ? ready.command() : await(state, commands.get(logged.size())));
+                logged.add(
+                        prepared instanceof Prepared.Ready ready
+                                ? ready.command()
+                                : await(state, commands.get(logged.size())));
             }
         }
         return logged;

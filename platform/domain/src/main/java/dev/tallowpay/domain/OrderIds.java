@@ -40,11 +40,18 @@ public final class OrderIds {
         return Span.join(spelled, check, DOT, shopperId);
     }
 
-    /** Of the order that an entry in this party's history is about. */
+    /** Of the order that an entry in this party's history is about. An operator has such entries for the orders that it has funded. */
     public static String of(String party, Entry entry) {
         Span own = Span.of(party);
         Span other = Span.of(Names.subject(entry.getCounterparty()));
         byte[] serial = entry.getSerial().toByteArray();
+        if (Party.OPERATOR.isKindOf(own)) {
+            return ofSerial(
+                            other,
+                            serial,
+                            Span.of(Party.MERCHANT.subject(entry.getStatus().getMerchant())))
+                    .text();
+        }
         return (Party.SHOPPER.isKindOf(own) ? ofSerial(own, serial, other) : ofSerial(other, serial, own)).text();
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decision;
@@ -13,6 +14,7 @@ import dev.tallowpay.store.api.v4.KeyStatus;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Product;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.backup.AbandonedLog;
 import dev.tallowpay.store.backup.AbandonedWrite;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A file with a line of JSON for each abandoned write. docs/disasters.md describes the fields. */
@@ -94,11 +97,18 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
 
     private ObjectNode lineOf(AbandonedWrite abandoned, @Nullable KeyStatus kept) {
         Write write = abandoned.write();
+        Optional<Referrals.Origin> origin = Referrals.originOf(write.getKey().getText());
         ObjectNode line = JSON.createObjectNode()
                 .put("time", Instant.ofEpochMilli(abandoned.timeMs()).toString())
                 .put("group", abandoned.group())
-                .put("owner", Names.subject(write.getOwner()))
-                .put("key", Names.spell(write.getKey().getText()))
+                .put(
+                        "owner",
+                        Names.subject(origin.map(key -> Names.operator(key.operator()))
+                                .orElse(write.getOwner())))
+                .put(
+                        "key",
+                        origin.map(Referrals.Origin::key)
+                                .orElse(Names.spell(write.getKey().getText())))
                 .put("request_id", Names.spell(write.getKey().getRequestId()))
                 .put("kind", nameOf(write.getKindCase()))
                 .put(
@@ -128,6 +138,11 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
                         .put("reference", write.getRefund().getReference());
             case CAPTURE -> payment(order(owner, write.getCapture().getOrder(), line), owner, line);
             case VOID_HOLD -> payment(owner, order(owner, write.getVoidHold(), line), line);
+            case FUND -> {
+                order(owner, write.getFund().getOrder(), line);
+                payment(Names.operator(write.getFund().getOperator()), owner, line)
+                        .put("reference", write.getFund().getReference());
+            }
             case PUT_PRODUCT -> product(write.getPutProduct(), line);
             case CHANGE_PRICE ->
                 line.put("sku", write.getChangePrice().getSku())
@@ -158,6 +173,21 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
                         .put("sku", item.getSku())
                         .put("quantity", item.getQuantity())
                         .put("price", item.getPrice()));
+        if (checkout.hasTerms()) {
+            terms(checkout.getTerms(), line);
+        }
+    }
+
+    private static void terms(Terms terms, ObjectNode line) {
+        ArrayNode adjustments = line.put("operator", terms.getOperator())
+                .put("fee", terms.getFee())
+                .put("funding", terms.getCard() ? "card" : "balance")
+                .putArray("adjustments");
+        terms.getAdjustmentsList()
+                .forEach(each -> adjustments
+                        .addObject()
+                        .put("kind", nameOf(each.getKind()))
+                        .put("amount", each.getAmount()));
     }
 
     private static ObjectNode payment(Party from, Party to, ObjectNode line) {

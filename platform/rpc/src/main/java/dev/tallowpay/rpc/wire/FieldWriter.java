@@ -93,6 +93,11 @@ public final class FieldWriter {
         return this;
     }
 
+    /** The bytes that are written so far. */
+    public int size() {
+        return at;
+    }
+
     /** Returns the message, and is ready for the next. */
     public byte[] finish() {
         return lend().toByteArray();

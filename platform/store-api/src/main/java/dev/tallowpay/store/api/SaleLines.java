@@ -2,6 +2,7 @@ package dev.tallowpay.store.api;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.RestoreHold;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public final class SaleLines {
     public static boolean endsHold(Entry entry) {
         return switch (entry.getKind()) {
             case CAPTURE, VOID, EXPIRY -> true;
+            case FUNDING -> entry.getStatus().getState() == OrderStatus.State.PAID;
             default -> false;
         };
     }

@@ -4,10 +4,11 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.OrderId;
-import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Write;
@@ -129,15 +130,13 @@ final class Redecisions implements AutoCloseable {
 
     private OptionalLong amountOf(Write write) throws IOException {
         return switch (write.getKindCase()) {
-            case CHECKOUT ->
-                OptionalLong.of(write.getCheckout().getLinesList().stream()
-                        .mapToLong(Redecisions::priceOf)
-                        .sum());
+            case CHECKOUT -> OptionalLong.of(totalOf(write.getCheckout()));
+            case REFER -> OptionalLong.of(write.getRefer().getAmount());
             case TOP_UP -> OptionalLong.of(write.getTopUp().getAmount());
             case PAYOUT -> OptionalLong.of(write.getPayout().getAmount());
             case REFUND -> OptionalLong.of(write.getRefund().getAmount());
             case BOOK_LOSS -> OptionalLong.of(write.getBookLoss());
-            case CAPTURE, VOID_HOLD ->
+            case CAPTURE, VOID_HOLD, FUND ->
                 write.getCapture().hasAmount()
                         ? OptionalLong.of(write.getCapture().getAmount())
                         : totalOfOrder(write);
@@ -155,10 +154,14 @@ final class Redecisions implements AutoCloseable {
                 .build();
         Answer answer = Answer.parseFrom(replay.state().read(query.toByteArray(), 0));
         var sale = answer.getFindings().getOrder().getSale().getEntry();
-        return answer.hasFindings() ? OptionalLong.of(sale.getChange() + sale.getHeldChange()) : OptionalLong.empty();
+        return answer.hasFindings() ? OptionalLong.of(OrderTerms.totalOf(sale)) : OptionalLong.empty();
     }
 
-    private static long priceOf(OrderLine line) {
-        return line.getPrice() * line.getQuantity();
+    private static long totalOf(Checkout checkout) {
+        return checkout.hasTerms()
+                ? checkout.getTerms().getTotal()
+                : checkout.getLinesList().stream()
+                        .mapToLong(line -> line.getPrice() * line.getQuantity())
+                        .sum();
     }
 }

@@ -120,7 +120,11 @@ public record CommandFetches(
             case PAYOUT ->
                 payment(owner, Parties.keyOf(Names.operator(write.getPayout().getOperator())), fetches);
             case REFUND -> payment(owner, shopper(write.getRefund().getOrder().getShopper()), fetches);
-            case CAPTURE, VOID_HOLD -> {
+            case REFER -> row(owner, fetches);
+            case CAPTURE, VOID_HOLD, FUND -> {
+                if (write.hasFund()) {
+                    row(Parties.keyOf(Names.operator(write.getFund().getOperator())), fetches);
+                }
                 byte[] row = OpenHolds.rowOf(owner, requireNonNull(Recall.orderOf(write)));
                 fetches.add(new Fetch(Fetch.Kind.RECORD, () -> holds.fetch(row)));
             }

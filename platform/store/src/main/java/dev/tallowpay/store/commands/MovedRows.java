@@ -19,7 +19,7 @@ import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 
 /** Stores a row that a move brings or discards, with what the shard keeps beside it. */
-public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations, OpenHolds holds)
+public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations, OpenHolds holds, OwedFees fees)
         implements Unloading.RowSink {
     @Override
     public void check(byte[] key, byte[] value) {
@@ -44,7 +44,13 @@ public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations,
             case EXPIRING_KEY -> keys.adopt(key, value);
             case RESERVATION -> reservations.put(key, Records.parse(ReservationRecord.parser(), value));
             case HOLD -> holds.put(key, Records.parse(HoldRecord.parser(), value));
-            default -> rows.put(key, value);
+            default -> {
+                if (OwedFees.isRow(key)) {
+                    fees.put(key, Records.parse(MerchantRecord.parser(), value));
+                } else {
+                    rows.put(key, value);
+                }
+            }
         }
     }
 
@@ -52,6 +58,8 @@ public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations,
     public void delete(byte[] key) {
         if (StorageKeys.kind(key) == RowKind.RESERVATION) {
             reservations.remove(key);
+        } else if (OwedFees.isRow(key)) {
+            fees.remove(key);
         } else {
             rows.delete(key);
         }
@@ -60,5 +68,6 @@ public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations,
     @Override
     public void save() {
         reservations.save();
+        fees.save();
     }
 }

@@ -1,7 +1,12 @@
 package dev.tallowpay.store.commands;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Units;
 import dev.tallowpay.store.format.KnownCommands;
@@ -10,6 +15,7 @@ import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.Movement;
 import dev.tallowpay.store.requests.Owner;
+import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.settlement.Inbox;
 import dev.tallowpay.store.settlement.Outbox;
@@ -19,7 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes notices to their owners: at once on this shard, and else through the outbox. Nothing here can fail. */
 public record Notices(
-        Holdings holdings, Outbox outbox, Postings postings, Stock stock, OpenHolds holds, Step step, FieldWriter out)
+        Holdings holdings,
+        Outbox outbox,
+        Postings postings,
+        Stock stock,
+        OpenHolds holds,
+        OwedFees fees,
+        Step step,
+        FieldWriter out)
         implements Inbox.Owners {
     @Override
     public void prefetch(List<FlatNotice> notices) {
@@ -43,9 +56,10 @@ public record Notices(
         postings.post(notice.to(), posted, null);
         if (entry.kind() == Entry.Kind.ORDER_VALUE) {
             List<Units> sold = entry.reservation() == 0 ? List.of() : stock.sell(owner, entry);
-            if (entry.holdS() > 0) {
+            if (entry.holdS() > 0 || entry.terms().card()) {
                 holds.open(owner, Records.parse(Entry.parser(), entry.bytes()), sold);
             }
+            owe(notice.to(), entry.terms().operator(), entry.feeChange());
         }
     }
 
@@ -56,6 +70,30 @@ public record Notices(
         } else {
             outbox.add(destination, notice);
         }
+    }
+
+    /** Follows a merchant's entry that has a {@code fee_change}. The operator is given by its id. */
+    void owe(Owner merchant, Span operator, long feeChange) {
+        if (feeChange != 0 && !fees.add(merchant.key(), operator, feeChange)) {
+            sendFees(merchant, Names.operator(operator.text()), feeChange);
+        }
+    }
+
+    /** The merchant gets no entry: those of its orders have shown each part. */
+    void sendFees(Owner merchant, Party operator, long amount) {
+        Entry.Builder entry = Entry.newBuilder()
+                .setKind(Entry.Kind.FEES)
+                .setTimeMs(step.timeMs())
+                .setCounterparty(Names.merchant(Parties.idOf(merchant.key()).text()))
+                .setChange(amount);
+        send(FlatNotice.of(Owner.of(operator), FlatEntry.of(entry.build())));
+    }
+
+    /** Why the other sides of a movement cannot be sent now; null if they can. */
+    Rejection.@Nullable Reason obstacleTo(Movement movement) {
+        Rejection.Reason obstacle = obstacleTo(requireNonNull(movement.to()).key());
+        Owner funder = movement.funder();
+        return obstacle != null || funder == null || movement.amount() == 0 ? obstacle : obstacleTo(funder.key());
     }
 
     /** Why no payment can go to this owner now; null if it can. */
@@ -75,6 +113,10 @@ public record Notices(
         Owner to = movement.to();
         if (to != null) {
             send(FlatNotice.of(to, movement.othersEntry(out, step.timeMs(), from)));
+        }
+        Owner funder = movement.funder();
+        if (funder != null && movement.amount() != 0) {
+            send(FlatNotice.of(funder, movement.fundersEntry(out, step.timeMs())));
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Units;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.cold.Fetch;
@@ -64,7 +65,7 @@ public final class OpenHolds {
 
     /** For any thread: whether the write would end a hold that was open at the last flush. It may throw {@link NotInMemory}. */
     public boolean mayEndOne(Write write) {
-        return (write.hasCapture() || write.hasVoidHold())
+        return (write.hasCapture() || write.hasVoidHold() || write.hasFund())
                 && table.database()
                         .hasCached(rowOf(Parties.keyOf(write.getOwner()), requireNonNull(Recall.orderOf(write))));
     }
@@ -76,15 +77,25 @@ public final class OpenHolds {
                 .setSerial(sale.getSerial())
                 .build();
         HoldRecord earlier = get(merchant, order);
-        put(
-                rowOf(merchant, order),
-                earlier.toBuilder()
-                        .setOrder(order)
-                        .setAmount(earlier.getAmount() + sale.getHeldChange())
-                        .setExpiresMs(sale.getTimeMs() + 1_000 * Integer.toUnsignedLong(sale.getHoldS()))
-                        .setSoldMs(group.getFormat() < KnownCommands.REPRIEVE_FORMAT ? 0 : sale.getTimeMs())
-                        .addAllUnits(units)
-                        .build());
+        HoldRecord.Builder hold = earlier.toBuilder()
+                .setOrder(order)
+                .setAmount(earlier.getAmount() + sale.getHeldChange())
+                .setSoldMs(group.getFormat() < KnownCommands.REPRIEVE_FORMAT ? 0 : sale.getTimeMs())
+                .addAllUnits(units);
+        Terms terms = sale.getTerms();
+        if (sale.hasTerms() && !earlier.hasOrder()) {
+            hold.setTerms(terms.toBuilder().clearAdjustments());
+        }
+        if (!terms.getCard()) {
+            hold.setExpiresMs(sale.getTimeMs() + 1_000 * Integer.toUnsignedLong(sale.getHoldS()));
+            // A hold that has money is not unfunded.
+            if (hold.getTerms().getCard()) {
+                hold.clearHoldS().getTermsBuilder().clearCard();
+            }
+        } else if (!earlier.hasOrder()) {
+            hold.setExpiresMs(terms.getExpiresMs()).setHoldS(sale.getHoldS());
+        }
+        put(rowOf(merchant, order), hold.build());
     }
 
     void put(byte[] row, HoldRecord hold) {
@@ -157,6 +168,9 @@ public final class OpenHolds {
         rows.fetchIfCold(merchant);
         rows.fetchIfCold(Reprieves.rowOf(merchant));
         rows.fetchIfCold(StorageKeys.owner(Names.shopper(hold.getOrder().getShopper())));
+        if (!hold.getFunder().isEmpty()) {
+            rows.fetchIfCold(StorageKeys.owner(Names.operator(hold.getFunder())));
+        }
         hold.getUnitsList().forEach(units -> rows.fetchIfCold(Shelves.rowOf(merchant, units.getSku())));
     }
 

@@ -65,6 +65,7 @@ public final class Parts {
     final Checkouts checkouts;
 
     private final ShardFeeds feeds;
+    private final OwedFees fees;
 
     public Parts(
             ShardId id, GroupRecord.Builder record, Table table, Rows rows, History history, RecentHistory recent) {
@@ -95,7 +96,8 @@ public final class Parts {
         openHolds = new OpenHolds(rows, table, holdings, record, reprieves);
 
         Postings postings = new Postings(accounts, recent, effects, step, load);
-        notices = new Notices(holdings, outbox, postings, stock, openHolds, step, new FieldWriter());
+        fees = new OwedFees(table, record);
+        notices = new Notices(holdings, outbox, postings, stock, openHolds, fees, step, new FieldWriter());
         fences = new Fences(rows, notices, record);
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(openHolds, shelves, notices, step);
@@ -103,10 +105,10 @@ public final class Parts {
         writes = new Writes(keys, recent, payments, holds, shelves, links);
         checkouts = new Checkouts(holdings, rows, recall, keys, payments, step);
 
-        Unloading unloading = new Unloading(
-                holdings, table, new MovedRows(rows, keys.expiring(), reservations, openHolds), history, recent);
+        MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, fees);
+        Unloading unloading = new Unloading(holdings, table, moved, history, recent);
         moves = new Moves(
-                new Departures(holdings, step, slots -> new Cargo(slots, table, reservations::save, history)),
+                new Departures(holdings, step, slots -> new Cargo(slots, table, moved::save, history)),
                 new Imports(holdings, table, unloading),
                 unloading,
                 reopened -> {
@@ -114,7 +116,7 @@ public final class Parts {
                     openHolds.queueAgain(reopened);
                     published.voidCopies();
                 });
-        upkeep = new Upkeep(holds, reservations, keys.expiring(), unloading, step);
+        upkeep = new Upkeep(holds, reservations, new FeeSweep(fees, notices, rows), keys.expiring(), unloading, step);
         fetches = new CommandFetches(rows, accounts, holdings, keys.expiring(), openHolds, upkeep, moves);
     }
 
@@ -131,6 +133,7 @@ public final class Parts {
     /** Moves what is held as objects into the table. Call it between entries only. */
     public void save() {
         reservations.save();
+        fees.save();
         feeds.save();
         links.save();
     }

@@ -2,7 +2,9 @@ package dev.tallowpay.store.commands;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -11,6 +13,7 @@ import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Payout;
+import dev.tallowpay.store.api.v4.Refer;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.TopUp;
@@ -25,8 +28,11 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
     private static final long OPERATOR_FLOOR = -1_000_000_000_000_000L;
 
     Answer checkout(Party shopper, Checkout checkout, Entry.Builder entry) {
+        if (checkout.hasTerms()) {
+            entry.setTerms(checkout.getTerms());
+        }
         entry.setCounterparty(Names.merchant(checkout.getMerchant()))
-                .setChange(-RequestChecks.totalOf(checkout))
+                .setChange(checkout.getTerms().getCard() ? 0 : -RequestChecks.totalOf(checkout))
                 .addAllLines(checkout.getLinesList())
                 .setReference(checkout.getReference())
                 .setHoldS(checkout.getHoldS())
@@ -36,6 +42,9 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
 
     /** Nothing has changed unless the answer is that it was applied. */
     Answer checkout(Owner shopper, Movement sale, boolean clearsCart) {
+        if (sale.terms().expiresMs() <= postings.step().timeMs()) {
+            return Answers.declined(Decline.Reason.OFFER_EXPIRED);
+        }
         if (fences.stops(shopper.key(), requireNonNull(sale.to()).key(), sale.reservation())) {
             return Answers.rejected(Rejection.Reason.RESERVATION_FENCED);
         }
@@ -54,6 +63,13 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
                 : answer;
     }
 
+    /** The merchant's shard will debit the operator unasked, so this is where its floor counts. */
+    Answer refer(Party operator, Refer refer) {
+        return postings.seek(Owner.of(operator)) < OPERATOR_FLOOR + refer.getAmount()
+                ? Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED)
+                : Answers.applied(Applied.newBuilder().setReferredTo(refer.getMerchant()));
+    }
+
     Answer payout(Party payer, Payout payout, Entry.Builder entry) {
         entry.setKind(Entry.Kind.PAYOUT).setReference(payout.getReference());
         return pay(payer, Names.operator(payout.getOperator()), payout.getAmount(), entry);
@@ -67,13 +83,26 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
         if (refund.getAmount() > status.getCaptured() - status.getRefunded()) {
             return Answers.declined(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
         }
+        long refunded = status.getRefunded() + refund.getAmount();
+        // Shares of the running total add up to the whole fee. The bounds matter only if a loss has let the key pay
+        // again.
+        long fee = Math.clamp(
+                OrderTerms.shareOf(status.getFee(), refunded, status.getCaptured()) - status.getFeeRefunded(),
+                0,
+                refund.getAmount());
         entry.setKind(Entry.Kind.REFUND)
+                .setFeeChange(-fee)
                 .setSerial(refund.getOrder().getSerial())
                 .setReference(refund.getReference())
                 .setStatus(status.toBuilder()
                         .setVersion(status.getVersion() + 1)
-                        .setRefunded(status.getRefunded() + refund.getAmount()));
-        return pay(merchant, Names.shopper(refund.getOrder().getShopper()), refund.getAmount(), entry);
+                        .setRefunded(refunded)
+                        .setFeeRefunded(status.getFeeRefunded() + fee));
+        Answer answer = pay(merchant, Names.shopper(refund.getOrder().getShopper()), refund.getAmount() - fee, entry);
+        if (answer.getDecision().hasApplied()) {
+            notices.owe(Owner.of(merchant), Span.of(order.operator()), -fee);
+        }
+        return answer;
     }
 
     Answer bookLoss(Party account, long change, Entry.Builder entry) {
@@ -91,8 +120,7 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
         if (postings.seek(payer) < (issues ? OPERATOR_FLOOR : 0) - payment.change()) {
             return Answers.declined(issues ? Decline.Reason.ISSUE_LIMIT_REACHED : Decline.Reason.INSUFFICIENT_FUNDS);
         }
-        Rejection.Reason obstacle =
-                notices.obstacleTo(requireNonNull(payment.to()).key());
+        Rejection.Reason obstacle = notices.obstacleTo(payment);
         if (obstacle != null) {
             return Answers.rejected(obstacle);
         }

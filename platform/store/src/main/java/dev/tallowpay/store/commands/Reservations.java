@@ -14,14 +14,12 @@ import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,34 +34,6 @@ public final class Reservations {
     private static final int HEAP_OF_ONE = 500;
 
     private static final int MOST = 100_000;
-
-    /** Callers choose some of these, and could make their hashes collide. A hash map then falls back on their order. */
-    private static final class Name implements Comparable<Name> {
-        private final byte[] bytes;
-        private final int hash;
-
-        Name(byte[] bytes) {
-            var checksum = new CRC32C();
-            checksum.update(bytes);
-            this.bytes = bytes;
-            this.hash = (int) checksum.getValue();
-        }
-
-        @Override
-        public int compareTo(Name other) {
-            return Arrays.compareUnsigned(bytes, other.bytes);
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Name name && Arrays.equals(bytes, name.bytes);
-        }
-
-        @Override
-        public int hashCode() {
-            return hash;
-        }
-    }
 
     private record Open(Name row, Name attempt, long madeMs, byte[] record) {
         ReservationRecord parse() {

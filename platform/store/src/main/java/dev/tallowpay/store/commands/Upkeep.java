@@ -20,6 +20,7 @@ public final class Upkeep {
 
     private final Holds holds;
     private final Reservations reservations;
+    private final FeeSweep fees;
     private final ExpiringKeys keys;
     private final Unloading unloading;
     private final Step step;
@@ -27,9 +28,10 @@ public final class Upkeep {
     private boolean workLeft;
     private boolean timeWasAsked;
 
-    public Upkeep(Holds holds, Reservations reservations, ExpiringKeys keys, Unloading unloading, Step step) {
+    Upkeep(Holds holds, Reservations reservations, FeeSweep fees, ExpiringKeys keys, Unloading unloading, Step step) {
         this.holds = holds;
         this.reservations = reservations;
+        this.fees = fees;
         this.keys = keys;
         this.unloading = unloading;
         this.step = step;
@@ -40,7 +42,11 @@ public final class Upkeep {
         if (workLeft) {
             return Duration.ZERO;
         }
-        return timeWasAsked || holds.open().mayHaveAny() || !reservations.isEmpty() ? WHILE_TIME_MATTERS : OTHERWISE;
+        // Fees that have long been due wait for their operator's shard, or are of slots that have left.
+        boolean feesFallDue = fees.fees().anyDueAfter(step.timeMs() - OTHERWISE.toMillis());
+        return timeWasAsked || feesFallDue || holds.open().mayHaveAny() || !reservations.isEmpty()
+                ? WHILE_TIME_MATTERS
+                : OTHERWISE;
     }
 
     /** A reader waits for the shard's time to move. */
@@ -57,6 +63,7 @@ public final class Upkeep {
     void tick(Runnable changing) {
         timeWasAsked = false;
         workLeft = holds.expireDue(changing);
+        workLeft |= fees.sendDue(changing);
         workLeft |= keys.forgetDue(unloading::isArriving);
         workLeft |= unloading.discardDue();
         fetches = nextFetches();
@@ -70,6 +77,7 @@ public final class Upkeep {
     private List<Fetch> nextFetches() {
         return Stream.of(
                         holds.open().fetchesUntil(step.timeMs() + AHEAD_MILLIS),
+                        fees.fetchesUntil(step.timeMs() + AHEAD_MILLIS),
                         keys.fetchesUntil(step.logTimeMs() + AHEAD_MILLIS),
                         unloading.fetchesToDiscardDue())
                 .flatMap(List::stream)

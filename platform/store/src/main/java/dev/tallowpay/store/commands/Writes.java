@@ -93,7 +93,7 @@ public final class Writes {
             switch (write.getKindCase()) {
                 case PUT_PRODUCT, CHANGE_PRICE, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART ->
                     keys.expiring().add(owner, serial, settled.build());
-                case CHANGE_STOCK -> recent.addKey(owner, serial, settled.build());
+                case CHANGE_STOCK, REFER -> recent.addKey(owner, serial, settled.build());
                 default -> {} // Its entry is the record of its key.
             }
         }
@@ -113,6 +113,8 @@ public final class Writes {
             case REFUND -> payments.refund(party, write.getRefund(), order, entry);
             case CAPTURE -> holds.capture(party, write.getCapture(), order, entry);
             case VOID_HOLD -> holds.voidHold(party, write.getVoidHold(), order, entry);
+            case REFER -> payments.refer(party, write.getRefer());
+            case FUND -> holds.fund(party, write.getFund(), order, entry);
             case BOOK_LOSS -> payments.bookLoss(party, write.getBookLoss(), entry);
             case CHANGE_STOCK -> shelves.change(owner, write.getChangeStock());
             case CHANGE_PRICE -> shelves.reprice(owner, write.getChangePrice());
@@ -124,7 +126,7 @@ public final class Writes {
             case CLOSE_KEY -> Answers.declined(Decline.Reason.KEY_CLOSED);
             case DECLINE -> Answers.decided(Decision.newBuilder().setDeclined(write.getDecline()));
             case REJECT -> Answers.rejected(write.getReject());
-            case REFER, FUND, KIND_NOT_SET -> throw new IllegalArgumentException("unchecked write");
+            case KIND_NOT_SET -> throw new IllegalArgumentException("unchecked write");
         };
     }
 }

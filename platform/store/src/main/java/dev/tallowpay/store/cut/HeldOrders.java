@@ -2,6 +2,7 @@ package dev.tallowpay.store.cut;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.SaleLines.Sale;
 import dev.tallowpay.store.api.cut.Sales;
@@ -25,6 +26,8 @@ import java.util.concurrent.CancellationException;
  * that the shopper lacks, the merchant's end counts for the order too.
  */
 public final class HeldOrders {
+    private static final String FUNDER = Names.subject(Names.operator(""));
+
     private final OutputStream lines;
     private final OutputStream payments;
 
@@ -56,8 +59,8 @@ public final class HeldOrders {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("nobody waits for the list");
         }
-        boolean sale = entry.getKind() == Entry.Kind.ORDER && entry.getHoldS() > 0;
-        if (!sale && !SaleLines.endsHold(entry)) {
+        boolean sale = OrderTerms.opensHold(entry);
+        if ((!sale && !SaleLines.endsHold(entry)) || owner.startsWith(FUNDER)) {
             return;
         }
         boolean ofShopper = entry.getCounterparty().hasMerchant();
@@ -83,11 +86,13 @@ public final class HeldOrders {
     }
 
     private static RestoreHold otherSideOf(Party sender, Entry sent) {
-        long amount = -sent.getChange() - sent.getHeldChange();
+        boolean funded = !sent.getStatus().getFunder().isEmpty();
+        long amount = funded ? 0 : -sent.getChange() - sent.getHeldChange() - sent.getFeeChange();
         Entry.Builder other = sent.toBuilder()
                 .clearKey()
                 .clearChange()
                 .clearHeldChange()
+                .clearFeeChange()
                 .setCounterparty(sender)
                 .setSerial(serialOf(sent));
         RestoreHold.Builder hold = RestoreHold.newBuilder();

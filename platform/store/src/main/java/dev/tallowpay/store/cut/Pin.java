@@ -67,6 +67,7 @@ record Pin(Path folder, PinFiles files, long index, int shard, int foundingShard
             });
             others(recollections)
                     .forEach(other -> state.creditsInTransit(other, recollections.get(other), inTransit::add));
+            state.feesOwed(recollections, inTransit::add);
         }
         Sums.Builder sums = Sums.newBuilder().setFinished(true).setInTransit(inTransit.toSum());
         balances.forEach((kind, tally) -> sums.putBalances(kind, tally.toSum()));

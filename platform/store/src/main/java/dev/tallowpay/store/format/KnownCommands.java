@@ -135,7 +135,7 @@ public final class KnownCommands {
             Applied 5
             Entry 14 15
             Entry.Kind 8 9
-            OrderStatus 5 6 7 8
+            OrderStatus 5 6 7 8 9
             OrderStatus.State 4
             """;
 

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.history;
 
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
@@ -68,8 +69,18 @@ public record SealedOrder(List<Event> events) {
 
     /** Whether this can be the end of its hold, which has had none. */
     public boolean awaits(Entry end) {
-        return sales().map(Event::getEntry).anyMatch(sale -> sale.getHoldS() > 0 && sale.getTimeMs() <= end.getTimeMs())
+        return sales().map(Event::getEntry)
+                        .anyMatch(sale -> OrderTerms.opensHold(sale) && sale.getTimeMs() <= end.getTimeMs())
                 && events.stream().map(Event::getEntry).noneMatch(SaleLines::endsHold);
+    }
+
+    /** The id of the one who gets its fee. Empty if it had no offer. */
+    public String operator() {
+        return sales().map(Event::getEntry)
+                .filter(Entry::hasTerms)
+                .map(sale -> sale.getTerms().getOperator())
+                .findFirst()
+                .orElse("");
     }
 
     /** Null without the sale. */
@@ -79,8 +90,9 @@ public record SealedOrder(List<Event> events) {
         for (Event event : events) {
             Entry entry = event.getEntry();
             sales += entry.getKind() == Entry.Kind.ORDER ? 1 : 0;
-            // A refund may reach the shopper before the capture that it follows.
-            if (entry.hasStatus() && (latest == null || entry.getStatus().getVersion() > latest.getVersion())) {
+            // A refund may reach the shopper before the capture that it follows. A version comes again only after a
+            // loss.
+            if (entry.hasStatus() && (latest == null || entry.getStatus().getVersion() >= latest.getVersion())) {
                 latest = entry.getStatus();
             }
         }
@@ -100,16 +112,26 @@ public record SealedOrder(List<Event> events) {
             Entry entry = event.getEntry();
             OrderStatus after = entry.getStatus();
             sum.setVersion(Math.max(sum.getVersion(), after.getVersion()));
+            if (!after.getFunder().isEmpty()) {
+                sum.setFunder(after.getFunder()).setMerchant(after.getMerchant());
+            }
             if (entry.getKind() == Entry.Kind.REFUND) {
+                sum.setFeeRefunded(after.getFeeRefunded());
                 sum.setRefunded(
                         entry.hasStatus() ? after.getRefunded() : sum.getRefunded() + Math.abs(entry.getChange()));
             } else if (entry.getKind() != Entry.Kind.ORDER) {
-                sum.setCaptured(sum.getCaptured() + after.getCaptured());
-                sum.setState(sum.getCaptured() > 0 ? OrderStatus.State.PAID : after.getState());
+                sum.setCaptured(sum.getCaptured() + after.getCaptured()).setFee(sum.getFee() + after.getFee());
+                sum.setHeldUntilMs(after.getHeldUntilMs());
+                sum.setState(
+                        sum.getCaptured() > 0 && SaleLines.endsHold(entry) ? OrderStatus.State.PAID : after.getState());
+            } else if (entry.getTerms().getCard()) {
+                // A hold that has money stays as it is.
+                sum.setState(sum.getState() == OrderStatus.State.HELD ? sum.getState() : OrderStatus.State.UNFUNDED);
             } else if (entry.getHoldS() > 0) {
                 sum.setState(OrderStatus.State.HELD);
             } else {
-                sum.setCaptured(sum.getCaptured() + Math.abs(entry.getChange()));
+                sum.setCaptured(sum.getCaptured() + OrderTerms.totalOf(entry));
+                sum.setFee(sum.getFee() + entry.getTerms().getFee());
             }
         }
         return sum.build();

@@ -182,6 +182,11 @@ public final class Queries {
     }
 
     private static KeyStatus statusOf(SettledKey settled) {
+        if (settled.getApplied().hasReferredTo()) {
+            return KeyStatus.newBuilder()
+                    .setReferredTo(settled.getApplied().getReferredTo())
+                    .build();
+        }
         return KeyStatus.newBuilder()
                 .setState(settled.hasDeclined() ? KeyStatus.State.NOT_APPLIED : KeyStatus.State.APPLIED)
                 .setRequestId(settled.getKey().getRequestId())

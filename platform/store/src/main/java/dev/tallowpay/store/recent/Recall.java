@@ -92,6 +92,7 @@ public record Recall(History history) {
             case REFUND -> write.getRefund().getOrder();
             case CAPTURE -> write.getCapture().getOrder();
             case VOID_HOLD -> write.getVoidHold();
+            case FUND -> write.getFund().getOrder();
             default -> null;
         };
     }

@@ -57,7 +57,9 @@ final class Segment {
         long ofOwner = hashOf(owner);
         int address = append(owner, ofOwner, sequence, keySerial, entry.bytes());
         index.add(hashOf(ofOwner, sequence), address);
-        if (entry.kind() == Entry.Kind.ORDER_VALUE && entry.serial().hasBytesOf(Span.of(keySerial))) {
+        if (entry.kind() == Entry.Kind.ORDER_VALUE
+                ? entry.serial().hasBytesOf(Span.of(keySerial))
+                : entry.kind() == Entry.Kind.FEES_VALUE) {
             return;
         }
         // Shoppers may all choose the same key, and so the same serial.

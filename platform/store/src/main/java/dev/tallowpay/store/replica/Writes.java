@@ -63,7 +63,7 @@ final class Writes {
     }
 
     void add(Request write, Prepared.Ready ready) {
-        Optional<String> objection = ready.inEveryFormat() ? Optional.empty() : gate.objectionTo(ready.command());
+        Optional<String> objection = ready.inForce() ? Optional.empty() : gate.objectionTo(ready.command());
         if (objection.isPresent()) {
             Answer invalid = Answer.newBuilder().setInvalid(objection.get()).build();
             backlog.reply(write, new Reply.Answer(invalid.toByteArray()));

@@ -18,6 +18,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.OptionalLong;
@@ -47,6 +48,7 @@ public final class FlatCheckout {
     private long holdS;
     private boolean clearsCart;
     private long reservation;
+    private FlatTerms terms = FlatTerms.NONE;
     private long epoch;
 
     private FlatCheckout() {}
@@ -114,6 +116,11 @@ public final class FlatCheckout {
         return total;
     }
 
+    /** The earliest that has all its fields. */
+    public int format() {
+        return terms.exist() ? KnownCommands.MARKET_FORMAT : KnownCommands.BASE_FORMAT;
+    }
+
     public boolean clearsCart() {
         return clearsCart;
     }
@@ -137,8 +144,22 @@ public final class FlatCheckout {
                 .integer(Entry.HOLD_S_FIELD_NUMBER, holdS)
                 .integer(Entry.RESERVATION_FIELD_NUMBER, reservation)
                 .lend();
+        long change = terms.card() ? 0 : -total;
         return new Movement(
-                Entry.Kind.ORDER_VALUE, merchant, -total, 0, ownSerial, details, holdS, reservation, 0, key, serial);
+                Entry.Kind.ORDER_VALUE,
+                merchant,
+                null,
+                change,
+                0,
+                0,
+                ownSerial,
+                details,
+                holdS,
+                reservation,
+                0,
+                terms,
+                key,
+                serial);
     }
 
     /** The {@link Answer} once it is applied. */
@@ -246,6 +267,8 @@ public final class FlatCheckout {
         holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
         clearsCart = in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0;
         reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
+        terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
+        total = terms.totalWith(total);
         in.leave(outer);
     }
 

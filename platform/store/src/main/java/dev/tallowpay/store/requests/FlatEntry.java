@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.v4.OrderStatus;
  *
  * @param counterparty its id, without its role
  * @param version of its status; 0 if it has none
+ * @param tailBytes how many of its bytes come after the place of its time in transit
  */
 public record FlatEntry(
         Span bytes,
@@ -21,7 +22,10 @@ public record FlatEntry(
         Span serial,
         long holdS,
         long reservation,
-        long version) {
+        long version,
+        long feeChange,
+        FlatTerms terms,
+        int tailBytes) {
     public static FlatEntry of(Entry entry) {
         return parse(Span.of(entry.toByteArray()), true);
     }
@@ -31,17 +35,32 @@ public record FlatEntry(
         if (nowMs == timeMs) {
             return this;
         }
-        Span posted = out.fields(bytes)
+        int head = bytes.length() - tailBytes;
+        Span posted = out.fields(bytes.first(head))
                 .sint64(Entry.TRANSIT_MS_FIELD_NUMBER, nowMs - timeMs)
+                .fields(bytes.skip(head))
                 .lend();
         return new FlatEntry(
-                posted, kind, timeMs, counterparty, change, heldChange, serial, holdS, reservation, version);
+                posted,
+                kind,
+                timeMs,
+                counterparty,
+                change,
+                heldChange,
+                serial,
+                holdS,
+                reservation,
+                version,
+                feeChange,
+                terms,
+                tailBytes);
     }
 
     /** Takes only what protobuf can parse later. The key is not checked, so it may be allowed only in the store's own. */
     public static FlatEntry parse(Span bytes, boolean isOwn) {
         Fields in = new Fields(bytes);
         int kind = (int) in.number(Entry.KIND_FIELD_NUMBER);
+        Fields.check(Entry.Kind.forNumber(kind) != null);
         long timeMs = in.signed(Entry.TIME_MS_FIELD_NUMBER);
         Span counterparty = in.has(Entry.COUNTERPARTY_FIELD_NUMBER) ? Parties.idIn(in) : Span.EMPTY;
         long change = RequestChecks.checkChange(in.signed(Entry.CHANGE_FIELD_NUMBER));
@@ -66,8 +85,24 @@ public record FlatEntry(
             InvalidRequest.unless(isOwn, "a notice was posted");
             in.number();
         }
+        int tailBytes = in.restBytes();
+        long feeChange = RequestChecks.checkChange(in.signed(Entry.FEE_CHANGE_FIELD_NUMBER));
+        FlatTerms terms = FlatTerms.in(in, Entry.TERMS_FIELD_NUMBER);
+        InvalidRequest.unless(isOwn || feeChange == 0 || terms.exist(), "a notice has a fee for nobody");
         in.finish();
         return new FlatEntry(
-                bytes, kind, timeMs, counterparty, change, heldChange, serial, holdS, reservation, version);
+                bytes,
+                kind,
+                timeMs,
+                counterparty,
+                change,
+                heldChange,
+                serial,
+                holdS,
+                reservation,
+                version,
+                feeChange,
+                terms,
+                tailBytes);
     }
 }

@@ -7,23 +7,27 @@ import dev.tallowpay.store.api.v4.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A movement of money of any kind, as the party that makes it sees it. Both of its entries are written from this.
+ * A movement of money of any kind, as the party that makes it sees it. All of its entries are written from this.
  *
  * @param to null for a loss, which has one side
- * @param details the fields of an {@link Entry} from its serial to its status, which both sides have
+ * @param funder of a card order. It gives or gets the money, and the shopper only hears of that
+ * @param details the fields of an {@link Entry} from its serial to its status, which all sides have
  * @param version of its status; 0 if it has none
  * @param key serialized; no bytes, and no {@code keySerial}, if no caller asked for it
  */
 public record Movement(
         int kind,
         @Nullable Owner to,
+        @Nullable Owner funder,
         long change,
         long heldChange,
+        long feeChange,
         Span serial,
         Span details,
         long holdS,
         long reservation,
         long version,
+        FlatTerms terms,
         Span key,
         byte @Nullable [] keySerial) {
     /**
@@ -39,44 +43,83 @@ public record Movement(
                 .clearChange()
                 .clearHeldChange()
                 .clearKey()
+                .clearFeeChange()
+                .clearTerms()
                 .build());
+        String funder = own.getStatus().getFunder();
         return new Movement(
                 own.getKindValue(),
                 own.hasCounterparty() ? Owner.of(own.getCounterparty()) : null,
+                funder.isEmpty() ? null : Owner.of(Names.operator(funder)),
                 own.getChange(),
                 own.getHeldChange(),
+                own.getFeeChange(),
                 details.serial(),
                 details.bytes(),
                 details.holdS(),
                 details.reservation(),
                 details.version(),
+                own.hasTerms() ? FlatTerms.of(own.getTerms()) : FlatTerms.NONE,
                 Span.of(own.getKey().toByteArray()),
                 own.hasKey() ? Names.serial(own.getKey().getText()).toByteArray() : null);
     }
 
-    /** It is good until the writer is used again, like the other. */
-    public FlatEntry ownEntry(FieldWriter out, long timeMs) {
-        return entry(out, timeMs, to, change, heldChange, key);
+    /** What it gives the other side. That is negative for a funding. */
+    public long amount() {
+        return -change - heldChange - feeChange;
     }
 
-    /** Held money leaves a shopper's balance or returns to it. */
+    /** It is good until the writer is used again, like the others. */
+    public FlatEntry ownEntry(FieldWriter out, long timeMs) {
+        return entry(out, timeMs, to, change, heldChange, feeChange, key);
+    }
+
+    /** Held money leaves a shopper's balance or returns to it. An order's fee is taken once its money is the merchant's. */
     public FlatEntry othersEntry(FieldWriter out, long timeMs, Owner from) {
-        long amount = -change - heldChange;
-        return entry(out, timeMs, from, holdS == 0 ? amount : 0, holdS == 0 ? 0 : amount, Span.EMPTY);
+        long amount = funder == null ? amount() : 0;
+        long held = holdS == 0 ? 0 : amount;
+        long fee = holdS == 0 && !terms.card() ? terms.fee() : 0;
+        return entry(out, timeMs, from, amount - held - fee, held, fee, Span.EMPTY);
+    }
+
+    public FlatEntry fundersEntry(FieldWriter out, long timeMs) {
+        return entry(out, timeMs, to, amount(), 0, 0, Span.EMPTY);
     }
 
     private FlatEntry entry(
-            FieldWriter out, long timeMs, @Nullable Owner other, long toBalance, long toHeld, Span ownKey) {
+            FieldWriter out,
+            long timeMs,
+            @Nullable Owner other,
+            long toBalance,
+            long toHeld,
+            long toFees,
+            Span ownKey) {
         out.integer(Entry.KIND_FIELD_NUMBER, kind).sint64(Entry.TIME_MS_FIELD_NUMBER, timeMs);
         if (other != null) {
             other.write(out, Entry.COUNTERPARTY_FIELD_NUMBER);
         }
-        Span bytes = out.sint64(Entry.CHANGE_FIELD_NUMBER, toBalance)
+        int headBytes = out.sint64(Entry.CHANGE_FIELD_NUMBER, toBalance)
                 .sint64(Entry.HELD_CHANGE_FIELD_NUMBER, toHeld)
                 .fields(details)
                 .span(Entry.KEY_FIELD_NUMBER, ownKey)
+                .size();
+        Span bytes = out.sint64(Entry.FEE_CHANGE_FIELD_NUMBER, toFees)
+                .span(Entry.TERMS_FIELD_NUMBER, terms.bytes())
                 .lend();
         Span id = other == null ? Span.EMPTY : other.id();
-        return new FlatEntry(bytes, kind, timeMs, id, toBalance, toHeld, serial, holdS, reservation, version);
+        return new FlatEntry(
+                bytes,
+                kind,
+                timeMs,
+                id,
+                toBalance,
+                toHeld,
+                serial,
+                holdS,
+                reservation,
+                version,
+                toFees,
+                terms,
+                bytes.length() - headBytes);
     }
 }

@@ -46,7 +46,7 @@ public final class Parties {
         return role;
     }
 
-    private static Span checked(int role, Span id) {
+    static Span checked(int role, Span id) {
         InvalidRequest.unless(
                 id.length() > 0
                         && PREFIXES[role - 1].length() + id.length() <= StoreLimits.OWNER_BYTES

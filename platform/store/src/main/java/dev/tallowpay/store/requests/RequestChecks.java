@@ -2,6 +2,7 @@ package dev.tallowpay.store.requests;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Bar;
@@ -56,7 +57,6 @@ public final class RequestChecks {
                 checkRole(owner.hasShopper());
                 Parties.keyOf(Names.merchant(write.getCheckout().getMerchant()));
                 totalOf(write.getCheckout());
-                InvalidRequest.unless(!write.getCheckout().hasTerms(), "unknown write");
             }
             case TOP_UP -> {
                 checkRole(owner.hasOperator());
@@ -77,6 +77,16 @@ public final class RequestChecks {
             case CAPTURE, VOID_HOLD, REMOVE_PRODUCT -> {
                 checkRole(owner.hasMerchant());
                 checkAmount(write.getCapture().getAmount());
+            }
+            case REFER -> {
+                checkRole(owner.hasOperator());
+                checkPayment(
+                        Names.merchant(write.getRefer().getMerchant()),
+                        write.getRefer().getAmount());
+            }
+            case FUND -> {
+                checkRole(owner.hasMerchant());
+                Parties.keyOf(Names.operator(write.getFund().getOperator()));
             }
             case CHANGE_STOCK -> {
                 checkRole(owner.hasMerchant());
@@ -99,7 +109,7 @@ public final class RequestChecks {
             case ADD_TO_CART -> check(write.getAddToCart());
             case SET_CART_LINE -> check(write.getSetCartLine());
             case REMOVE_FROM_CART, CLOSE_KEY, DECLINE, REJECT -> {}
-            case REFER, FUND, KIND_NOT_SET -> throw new InvalidRequest("unknown write");
+            case KIND_NOT_SET -> throw new InvalidRequest("unknown write");
         }
     }
 
@@ -130,6 +140,7 @@ public final class RequestChecks {
         Parties.keyOf(party);
         Parties.keyOf(entry.getCounterparty());
         checkTime(entry.getTimeMs());
+        InvalidRequest.unless(entry.getFeeChange() == 0, "it has a fee");
         if (hold.hasShopper()) {
             checkRole(entry.getCounterparty().hasMerchant());
             checkAmount(entry.getChange());
@@ -140,11 +151,7 @@ public final class RequestChecks {
             checkRole(entry.getCounterparty().hasShopper());
             checkAmount(entry.getHeldChange());
             InvalidRequest.unless(
-                    entry.getKind() == Entry.Kind.ORDER
-                            && entry.getHoldS() > 0
-                            && entry.getChange() == 0
-                            && !entry.hasKey(),
-                    "it is no held order");
+                    OrderTerms.opensHold(entry) && entry.getChange() == 0 && !entry.hasKey(), "it is no held order");
         }
         return party;
     }
@@ -154,7 +161,7 @@ public final class RequestChecks {
         for (OrderLine line : checkout.getLinesList()) {
             total = checkAmount(total + amountOf(line.getQuantity(), line.getPrice()));
         }
-        return total;
+        return checkout.hasTerms() ? FlatTerms.of(checkout.getTerms()).totalWith(total) : total;
     }
 
     public static Text checkText(Text text) {

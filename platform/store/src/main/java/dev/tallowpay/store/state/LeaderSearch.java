@@ -105,7 +105,8 @@ final class LeaderSearch {
                 .span(Request.RECALLED_FIELD_NUMBER, recalled)
                 .span(Request.SERIAL_FIELD_NUMBER, serial)
                 .integer(Request.RESERVATION_ROOM_BYTES_FIELD_NUMBER, roomBytes);
-        return new Prepared.Ready(out.finish(), !recalls);
+        return new Prepared.Ready(
+                out.finish(), checkout != null && !recalls && checkout.format() <= record.getFormat());
     }
 
     /** An open hold has all that its capture or void needs, so neither waits for the archive to give its sale. */

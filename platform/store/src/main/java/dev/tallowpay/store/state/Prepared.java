@@ -9,10 +9,10 @@ public sealed interface Prepared {
     /**
      * The command as the log will hold it.
      *
-     * @param inEveryFormat the search has read all of it, and met only fields that every format has
+     * @param inForce the search has read all of it, and met only fields that the format in force has
      */
     @SuppressWarnings("ArrayRecordComponent") // They are not compared.
-    record Ready(byte[] command, boolean inEveryFormat) implements Prepared {}
+    record Ready(byte[] command, boolean inForce) implements Prepared {}
 
     /** Run the fetches, and ask again. */
     record Cold(List<Fetch> fetches) implements Prepared {}

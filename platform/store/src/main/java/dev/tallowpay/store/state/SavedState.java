@@ -13,6 +13,7 @@ import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.Notice;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.ProductRecord;
+import dev.tallowpay.store.commands.OwedFees;
 import dev.tallowpay.store.history.SavedBlocks;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.moves.Imports;
@@ -192,11 +193,21 @@ public final class SavedState implements AutoCloseable {
 
     /** Visits the amounts that this shard has sent to another, and that the other does not recollect. */
     public void creditsInTransit(int destination, ByteString itsRecollection, LongConsumer visitor) {
-        noticesInTransit(
-                destination,
-                itsRecollection,
-                notice -> visitor.accept(
-                        notice.getEntry().getChange() + notice.getEntry().getHeldChange()));
+        noticesInTransit(destination, itsRecollection, notice -> visitor.accept(moneyIn(notice.getEntry())));
+    }
+
+    /** Visits what merchants have paid in fees, or got back, and has yet to be sent to their operators. */
+    public void feesOwed(List<ByteString> recollections, LongConsumer visitor) {
+        Slots own = own(recollections);
+        OwedFees.stored(database, record, (row, sum) -> {
+            if (own.contains(StorageKeys.slot(row))) {
+                visitor.accept(sum.getFees());
+            }
+        });
+    }
+
+    private static long moneyIn(Entry credit) {
+        return credit.getChange() + credit.getHeldChange() + credit.getFeeChange();
     }
 
     /** Visits the entries that are on their way to any other shard, each with its owner's subject. */

@@ -115,6 +115,11 @@ public final class StorageKeys {
         return owner.skip(SUBJECT_AT);
     }
 
+    /** Of a row, within its owner. */
+    public static Span nameOf(byte[] key) {
+        return Span.of(key).skip(nameAt(key));
+    }
+
     public static byte[] ownerOf(byte[] key) {
         return row(Arrays.copyOf(key, nameAt(key)), RowKind.ACCOUNT);
     }

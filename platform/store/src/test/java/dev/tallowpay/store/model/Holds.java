@@ -8,10 +8,12 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Capture;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Fund;
 import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Rejection;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Units;
 import java.util.Comparator;
 import java.util.List;
@@ -30,13 +32,49 @@ record Holds(ModelGroup group) {
                 HoldRecord.newBuilder()
                         .setOrder(order)
                         .setAmount(sale.getHeldChange())
-                        .setExpiresMs(sale.getTimeMs() + 1_000L * sale.getHoldS())
+                        .setExpiresMs(
+                                sale.getTerms().getCard()
+                                        ? sale.getTerms().getExpiresMs()
+                                        : sale.getTimeMs() + 1_000L * sale.getHoldS())
                         .addAllUnits(units)
                         .build());
     }
 
+    Answer fund(OwnerState merchant, Fund fund, Entry.Builder entry) {
+        return ifHeld(merchant, fund.getOrder(), hold -> {
+            if (!isUnfunded(merchant, hold)) {
+                return Answers.declined(Decline.Reason.HOLD_ENDED);
+            }
+            Entry sale = merchant.sale(hold.getOrder()).orElseThrow();
+            long total = sale.getTerms().getTotal();
+            entry.setKind(Entry.Kind.FUNDING)
+                    .setReference(fund.getReference())
+                    .getStatusBuilder()
+                    .setFunder(fund.getOperator())
+                    .setMerchant(merchant.party.getMerchant());
+            if (sale.getHoldS() == 0) {
+                end(merchant, hold, OrderStatus.State.PAID, entry.setChange(total));
+                return Answers.APPLIED;
+            }
+            long untilMs = group.timeMs() + 1_000L * sale.getHoldS();
+            merchant.holds.put(
+                    hold.getOrder(),
+                    hold.toBuilder().setAmount(total).setExpiresMs(untilMs).build());
+            entry.getStatusBuilder().setHeldUntilMs(untilMs);
+            post(merchant, hold.getOrder(), OrderStatus.State.HELD, entry.setHeldChange(total));
+            return Answers.APPLIED;
+        });
+    }
+
+    private static boolean isUnfunded(OwnerState merchant, HoldRecord hold) {
+        return merchant.status(hold.getOrder()).getState() == OrderStatus.State.UNFUNDED;
+    }
+
     Answer capture(OwnerState merchant, Capture capture, Entry.Builder entry) {
         return ifHeld(merchant, capture.getOrder(), hold -> {
+            if (isUnfunded(merchant, hold)) {
+                return Answers.declined(Decline.Reason.HOLD_ENDED);
+            }
             long amount = capture.hasAmount() ? capture.getAmount() : hold.getAmount();
             if (amount > hold.getAmount()) {
                 return Answers.declined(Decline.Reason.CAPTURE_EXCEEDS_HOLD);
@@ -99,11 +137,26 @@ record Holds(ModelGroup group) {
         if (state != OrderStatus.State.PAID) {
             Stock.giveBack(merchant, hold.getUnitsList());
         }
-        entry.setCounterparty(shopper(hold.getOrder().getShopper()))
-                .setSerial(hold.getOrder().getSerial())
-                .setHeldChange(-hold.getAmount())
-                .setStatus(
-                        OrderStatus.newBuilder().setVersion(1).setState(state).setCaptured(entry.getChange()));
+        post(merchant, hold.getOrder(), state, entry.setHeldChange(-hold.getAmount()));
+    }
+
+    /** The entry's change is what is captured, with the fee still in it. */
+    private void post(OwnerState merchant, OrderId order, OrderStatus.State state, Entry.Builder entry) {
+        Terms terms = merchant.sale(order).orElseThrow().getTerms();
+        OrderStatus before = merchant.status(order);
+        long captured = entry.getChange();
+        long fee = Fees.share(terms.getFee(), captured, terms.getTotal());
+        entry.setCounterparty(shopper(order.getShopper()))
+                .setSerial(order.getSerial())
+                .setChange(captured - fee)
+                .setFeeChange(fee)
+                .mergeStatus(before.toBuilder()
+                        .clearHeldUntilMs()
+                        .setVersion(before.getVersion() + 1)
+                        .setState(state)
+                        .setCaptured(captured)
+                        .setFee(fee)
+                        .build());
         group.transfer(merchant, entry);
     }
 }

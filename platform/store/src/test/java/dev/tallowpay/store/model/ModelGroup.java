@@ -39,6 +39,7 @@ public final class ModelGroup {
     private final Stock stock = new Stock(this);
     private final Holds holds = new Holds(this);
     private final Writes writes = new Writes(this, stock, holds);
+    private final Fees fees = new Fees(this);
     private int format = KnownCommands.NEWEST_FORMAT;
     private long timeMs;
 
@@ -114,6 +115,7 @@ public final class ModelGroup {
             case ACKNOWLEDGE -> streams.acknowledge(command.getAcknowledge());
             case TICK -> {
                 holds.expireDue();
+                fees.sendDue();
                 owners.values().forEach(owner -> owner.keys.values().removeIf(key -> key.expiresAt() <= logTimeMs));
             }
 
@@ -156,9 +158,10 @@ public final class ModelGroup {
             owner.post(entry.toBuilder().setTransitMs(transitMs).build());
             if (entry.getKind() == Entry.Kind.ORDER) {
                 List<Units> sold = stock.sell(owner, entry.getReservation());
-                if (entry.getHoldS() > 0) {
+                if (entry.getHoldS() > 0 || entry.getTerms().getCard()) {
                     holds.open(owner, entry, sold);
                 }
+                fees.follow(owner, entry);
             }
         }
     }
@@ -167,10 +170,29 @@ public final class ModelGroup {
     void transfer(OwnerState from, Entry.Builder own) {
         Entry entry = own.setTimeMs(timeMs).build();
         from.post(entry);
-        long amount = -entry.getChange() - entry.getHeldChange();
-        Entry.Builder other = entry.toBuilder().clearKey().setCounterparty(from.party);
-        other.setChange(entry.getHoldS() > 0 ? 0 : amount).setHeldChange(entry.getHoldS() > 0 ? amount : 0);
+        fees.follow(from, entry);
+        long amount = -entry.getChange() - entry.getHeldChange() - entry.getFeeChange();
+        String funder = entry.getStatus().getFunder();
+        Entry.Builder other = entry.toBuilder()
+                .clearKey()
+                .clearChange()
+                .clearHeldChange()
+                .clearFeeChange()
+                .setCounterparty(from.party);
+        if (entry.getHoldS() > 0) {
+            other.setHeldChange(amount);
+        } else if (funder.isEmpty() && !entry.getTerms().getCard()) {
+            other.setChange(amount - entry.getTerms().getFee())
+                    .setFeeChange(entry.getTerms().getFee());
+        }
         send(Notice.newBuilder().setTo(entry.getCounterparty()).setEntry(other).build());
+        if (!funder.isEmpty() && amount != 0) {
+            other.setCounterparty(entry.getCounterparty()).setChange(amount);
+            send(Notice.newBuilder()
+                    .setTo(Names.operator(funder))
+                    .setEntry(other)
+                    .build());
+        }
     }
 
     OwnerState owner(Party party) {

@@ -91,9 +91,15 @@ final class OwnerState {
 
     OrderStatus status(OrderId order) {
         Entry sale = sale(order).orElseThrow();
-        OrderStatus.Builder atFirst = sale.getHoldS() > 0
-                ? OrderStatus.newBuilder().setState(OrderStatus.State.HELD)
-                : OrderStatus.newBuilder().setCaptured(Math.abs(sale.getChange()));
+        OrderStatus.Builder atFirst = OrderStatus.newBuilder();
+        if (sale.getTerms().getCard()) {
+            atFirst.setState(OrderStatus.State.UNFUNDED);
+        } else if (sale.getHoldS() > 0) {
+            atFirst.setState(OrderStatus.State.HELD);
+        } else {
+            atFirst.setCaptured(Math.abs(sale.getChange() + sale.getFeeChange()))
+                    .setFee(sale.getTerms().getFee());
+        }
         return about(order)
                 .filter(Entry::hasStatus)
                 .map(Entry::getStatus)

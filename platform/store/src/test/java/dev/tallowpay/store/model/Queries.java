@@ -58,6 +58,11 @@ final class Queries {
 
     private static KeyStatus key(OwnerState owner, Text key) {
         OwnerState.Settled settled = owner.keys.get(key);
+        if (settled != null && settled.decision().getApplied().hasReferredTo()) {
+            return KeyStatus.newBuilder()
+                    .setReferredTo(settled.decision().getApplied().getReferredTo())
+                    .build();
+        }
         return settled == null
                 ? KeyStatus.getDefaultInstance()
                 : KeyStatus.newBuilder()

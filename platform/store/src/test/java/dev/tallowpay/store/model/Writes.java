@@ -19,6 +19,7 @@ import dev.tallowpay.store.api.v4.Payout;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
@@ -105,6 +106,12 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
             case REFUND -> refund(owner, write.getRefund(), entry);
             case CAPTURE -> holds.capture(owner, write.getCapture(), entry);
             case VOID_HOLD -> holds.voidHold(owner, write.getVoidHold(), entry);
+            case REFER ->
+                owner.canPay(write.getRefer().getAmount(), OPERATOR_FLOOR)
+                        ? Answers.applied(Applied.newBuilder()
+                                .setReferredTo(write.getRefer().getMerchant()))
+                        : Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED);
+            case FUND -> holds.fund(owner, write.getFund(), entry);
             case BOOK_LOSS -> {
                 owner.post(entry.setKind(Entry.Kind.LOSS)
                         .setTimeMs(group.timeMs())
@@ -122,11 +129,15 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
             case CLOSE_KEY -> Answers.declined(Decline.Reason.KEY_CLOSED);
             case DECLINE -> Answers.declined(write.getDecline());
             case REJECT -> Answers.rejected(write.getReject());
-            case REFER, FUND, KIND_NOT_SET -> throw new IllegalArgumentException("an empty write");
+            case KIND_NOT_SET -> throw new IllegalArgumentException("an empty write");
         };
     }
 
     private Answer checkout(OwnerState shopper, Checkout checkout, Entry.Builder entry) {
+        Terms terms = checkout.getTerms();
+        if (checkout.hasTerms() && terms.getExpiresMs() <= group.timeMs()) {
+            return Answers.declined(Decline.Reason.OFFER_EXPIRED);
+        }
         long reservation = checkout.getReservation();
         if (reservation != 0 && reservation <= shopper.fences.getOrDefault(checkout.getMerchant(), 0L)) {
             return Answers.rejected(Rejection.Reason.RESERVATION_FENCED);
@@ -134,6 +145,10 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         long total = checkout.getLinesList().stream()
                 .mapToLong(line -> line.getPrice() * line.getQuantity())
                 .sum();
+        if (checkout.hasTerms()) {
+            entry.setTerms(terms);
+            total = terms.getCard() ? 0 : terms.getTotal();
+        }
         entry.setKind(Entry.Kind.ORDER)
                 .addAllLines(checkout.getLinesList())
                 .setReference(checkout.getReference())
@@ -168,13 +183,18 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         if (refund.getAmount() > status.getCaptured() - status.getRefunded()) {
             return Answers.declined(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
         }
+        long refunded = status.getRefunded() + refund.getAmount();
+        long feeRefunded = Fees.share(status.getFee(), refunded, status.getCaptured());
+        long fee = feeRefunded - status.getFeeRefunded();
         entry.setKind(Entry.Kind.REFUND)
+                .setFeeChange(-fee)
                 .setSerial(order.getSerial())
                 .setReference(refund.getReference())
                 .setStatus(status.toBuilder()
                         .setVersion(status.getVersion() + 1)
-                        .setRefunded(status.getRefunded() + refund.getAmount()));
-        return pay(merchant, shopper(order.getShopper()), refund.getAmount(), entry);
+                        .setRefunded(refunded)
+                        .setFeeRefunded(feeRefunded));
+        return pay(merchant, shopper(order.getShopper()), refund.getAmount() - fee, entry);
     }
 
     private Answer pay(OwnerState payer, Party payee, long amount, Entry.Builder entry) {

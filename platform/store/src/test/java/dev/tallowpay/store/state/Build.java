@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.Probe;
 import dev.tallowpay.store.api.Pull;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Tail;
 import dev.tallowpay.store.api.v4.Account;
@@ -20,6 +21,7 @@ import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.EventsQuery;
 import dev.tallowpay.store.api.v4.Fence;
+import dev.tallowpay.store.api.v4.Fund;
 import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.MoveStep;
@@ -39,8 +41,10 @@ import dev.tallowpay.store.api.v4.Reserve;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.api.v4.ShipmentReceipt;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Tick;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.requests.RequestChecks;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -123,6 +127,27 @@ public final class Build {
                         .setReference(reference);
         }
         return write;
+    }
+
+    /** The checkout with an offer of the operator "o", which adjusts nothing, and never expires. */
+    public static Request offered(Request checkout, long fee, Consumer<Terms.Builder> change) {
+        return changed(
+                checkout,
+                write -> change.accept(write.getCheckoutBuilder()
+                        .setTerms(Terms.newBuilder()
+                                .setOperator("o")
+                                .setTotal(RequestChecks.totalOf(write.getCheckout()))
+                                .setFee(fee)
+                                .setExpiresMs(1L << 46))
+                        .getTermsBuilder()));
+    }
+
+    /** The second of its two writes. */
+    public static Request fund(String merchant, String operator, String key, OrderId order) {
+        return write(
+                merchant,
+                Names.spell(Referrals.keyAtMerchant(idOf(operator), Names.text(key))),
+                Write.newBuilder().setFund(Fund.newBuilder().setOrder(order).setOperator(idOf(operator))));
     }
 
     public static OrderLine line(String sku, int quantity, long price) {

@@ -6,12 +6,15 @@ import static dev.tallowpay.store.state.Build.cart;
 import static dev.tallowpay.store.state.Build.changed;
 import static dev.tallowpay.store.state.Build.events;
 import static dev.tallowpay.store.state.Build.fence;
+import static dev.tallowpay.store.state.Build.fund;
 import static dev.tallowpay.store.state.Build.lookUpKey;
+import static dev.tallowpay.store.state.Build.offered;
 import static dev.tallowpay.store.state.Build.order;
 import static dev.tallowpay.store.state.Build.overdue;
 import static dev.tallowpay.store.state.Build.products;
 import static dev.tallowpay.store.state.Build.putProduct;
 import static dev.tallowpay.store.state.Build.query;
+import static dev.tallowpay.store.state.Build.refund;
 import static dev.tallowpay.store.state.Build.reserveFor;
 import static dev.tallowpay.store.state.Build.tick;
 import static dev.tallowpay.store.state.Build.transfer;
@@ -23,9 +26,12 @@ import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Events;
 import dev.tallowpay.store.api.v4.Order;
+import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Overdue;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.commands.OwedFees;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.model.ModelGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +53,7 @@ final class MoveCallers {
             .toList();
     private static final List<String> PAYERS = names("shopper:payer", 6);
     private static final List<String> PAYEES = names("merchant:payee", 6);
+    static final String OPERATOR = "operator:o";
     static final List<String> ALL =
             Stream.of(GENERAL, PAYERS, PAYEES).flatMap(List::stream).toList();
 
@@ -58,12 +65,14 @@ final class MoveCallers {
     private final List<Request> paid = new ArrayList<>();
     private final Map<Request, Request> checkoutOfReserve = new HashMap<>();
     private final List<Request> reserved = new ArrayList<>();
+    private final boolean offers;
     private int keys;
 
     MoveCallers(Random random, int format) {
         model.stayIn(format);
         this.random = random;
-        requests = new RandomRequests(random);
+        requests = new RandomRequests(random, Math.min(format, KnownCommands.MARKET_FORMAT - 1));
+        offers = format >= KnownCommands.MARKET_FORMAT;
     }
 
     /** Every payee needs these first. */
@@ -95,6 +104,10 @@ final class MoveCallers {
                 write -> write.setEpoch(random.nextLong() | 1)
                         .getCheckoutBuilder()
                         .setHoldS(random.nextInt(2)));
+        if (offers && keys % 3 > 0) {
+            checkout = offered(
+                    checkout, 1, terms -> terms.setCard(keys % 3 == 1).setExpiresMs(SimulatedGroup.CLOCK_MILLIS + 1));
+        }
         if (kind == 2) {
             checkoutOfReserve.put(reserveFor(checkout), checkout);
             return reserveFor(checkout);
@@ -153,7 +166,7 @@ final class MoveCallers {
         return true;
     }
 
-    /** Fences every open reservation, and lets every hold expire. */
+    /** Fences every open reservation, funds some card orders twice, and refunds some orders. */
     void windUp(List<SimulatedGroup> groups) {
         List<Overdue.Item> open = groups.stream()
                 .flatMap(group -> group.ask(overdue()).getFindings().getOverdue().getReservationsList().stream())
@@ -162,12 +175,40 @@ final class MoveCallers {
                 .containsExactlyInAnyOrderElementsOf(
                         expected(overdue()).getFindings().getOverdue().getReservationsList());
         open.forEach(item -> groups.forEach(group -> check(fence(item), group.ask(fence(item)))));
+        for (int i = 0; offers && i < Math.min(paid.size(), 40); i++) {
+            Write sale = paid.get(i).getCommand().getWrite();
+            String payee = "merchant:" + sale.getCheckout().getMerchant();
+            OrderId order = order(
+                    Names.subject(sale.getOwner()), Names.spell(sale.getKey().getText()));
+            Stream.of(
+                            fund(payee, OPERATOR, "first" + i, order),
+                            fund(payee, OPERATOR, "second" + i, order),
+                            refund(payee, "refund" + i, order, i + 1))
+                    .forEach(write -> groups.forEach(group -> check(write, group.ask(write))));
+        }
+    }
+
+    /** Lets every hold expire. */
+    void expire(List<SimulatedGroup> groups) {
         Request later = tick().toBuilder()
                 .setAfterMs(SimulatedGroup.CLOCK_MILLIS + 1_000)
                 .build();
         for (int holds = 0; holds <= paid.size(); holds += 256) {
             groups.forEach(group -> check(later, group.ask(later)));
         }
+    }
+
+    void sendFees(List<SimulatedGroup> groups) {
+        Request later = tick().toBuilder()
+                .setAfterMs(SimulatedGroup.CLOCK_MILLIS + 1_000 + OwedFees.GATHER_MILLIS)
+                .build();
+        groups.forEach(group -> check(later, group.ask(later)));
+    }
+
+    /** Each fee has arrived once, wherever it was owed. */
+    void checkFees(List<SimulatedGroup> groups) {
+        assertThat(groups.stream().map(group -> group.ask(account(OPERATOR))).filter(Answer::hasFindings))
+                .containsExactly(expected(account(OPERATOR)));
     }
 
     /** Each notice has arrived once, and each key and order is as it was. */

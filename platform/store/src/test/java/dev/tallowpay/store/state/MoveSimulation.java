@@ -319,7 +319,12 @@ final class MoveSimulation implements AutoCloseable {
                 owner -> holders.put(owner, callers.holderOf(owner, groups).orElseThrow()));
         callers.windUp(groups);
         settle();
+        callers.expire(groups);
+        settle();
         callers.checkSettled(owner -> requireNonNull(holders.get(owner)));
+        callers.sendFees(groups);
+        settle();
+        callers.checkFees(groups);
         cut.clear();
         for (SimulatedGroup group : groups) {
             assertThat(group.ask(Build.step(Move.getDefaultInstance()))

@@ -19,6 +19,9 @@ import static dev.tallowpay.store.state.Build.tick;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -32,8 +35,11 @@ import dev.tallowpay.store.api.v4.ProductsQuery;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Reserve;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.model.ModelGroup;
+import dev.tallowpay.store.requests.RequestChecks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -59,8 +65,19 @@ final class RandomRequests {
     private final List<Request> followUps = new ArrayList<>();
     private final List<Request> written = new ArrayList<>();
 
+    private final boolean offers;
+
+    /** Of the latest answer. */
+    private long timeMs;
+
     RandomRequests(Random random) {
+        this(random, KnownCommands.NEWEST_FORMAT);
+    }
+
+    /** Makes only what the format has. */
+    RandomRequests(Random random, int format) {
         this.random = random;
+        offers = format >= KnownCommands.MARKET_FORMAT;
         newCheckout();
     }
 
@@ -71,6 +88,7 @@ final class RandomRequests {
 
     /** Lets later requests pay with a reservation, or fence it. */
     void observe(Request request, Answer answer) {
+        timeMs = answer.getTimeMs();
         long id = answer.getReserved().getReservation();
         Reserve reserve = request.getCommand().getReserve();
         if (id != 0) {
@@ -99,6 +117,7 @@ final class RandomRequests {
             case 8, 9, 10, 11 -> afterSale();
             case 12 -> written.isEmpty() ? tick() : any(written);
             case 13 -> tick();
+            case 15 -> offers ? funding() : confinedTo(any(OWNERS));
             case 14 ->
                 random.nextBoolean()
                         ? keyed(OPERATOR, payment(any(SHOPPERS), random.nextInt(2_000), "r"))
@@ -201,8 +220,49 @@ final class RandomRequests {
         for (int lines = random.nextInt(1, 3); lines > 0; lines--) {
             checkout.addLines(line(any(SKUS), random.nextInt(1, 3), random.nextInt(1, 100)));
         }
+        if (offers && random.nextInt(3) > 0) {
+            checkout.setTerms(termsFor(RequestChecks.totalOf(checkout.build())));
+        }
         checkouts.add(keyed(any(SHOPPERS), Write.newBuilder().setCheckout(checkout)));
         return checkouts.getLast();
+    }
+
+    private Terms.Builder termsFor(long lines) {
+        Terms.Builder terms = Terms.newBuilder()
+                .setOperator(idOf(any(List.of(OPERATOR, "operator:p"))))
+                .setTotal(lines)
+                .setExpiresMs(timeMs + random.nextInt(4_000))
+                .setCard(random.nextBoolean());
+        for (int left = random.nextInt(3); left > 0; left--) {
+            Adjustment adjustment = terms.addAdjustmentsBuilder()
+                    .setKindValue(random.nextInt(3))
+                    .setAmount(random.nextLong(terms.getTotal()))
+                    .build();
+            terms.setTotal(terms.getTotal() + OrderTerms.changeBy(adjustment));
+        }
+        return terms.setFee(random.nextInt(4) == 0 ? terms.getTotal() : random.nextLong(terms.getTotal()));
+    }
+
+    private Request funding() {
+        Request sale = recent(checkouts.stream()
+                .filter(checkout -> checkout.equals(checkouts.getFirst())
+                        || checkout.getCommand()
+                                .getWrite()
+                                .getCheckout()
+                                .getTerms()
+                                .getCard())
+                .toList());
+        String merchant = sale.getCommand().getWrite().getCheckout().getMerchant();
+        Write.Builder write = Write.newBuilder();
+        if (random.nextInt(6) == 0) {
+            write.getReferBuilder().setMerchant(merchant).setAmount(random.nextBoolean() ? 7 : StoreLimits.AMOUNT);
+            return keyed(OPERATOR, write);
+        }
+        write.getFundBuilder()
+                .setOrder(orderOf(sale))
+                .setOperator(idOf(OPERATOR))
+                .setReference("card");
+        return keyed("merchant:" + merchant, write);
     }
 
     private Request afterSale() {

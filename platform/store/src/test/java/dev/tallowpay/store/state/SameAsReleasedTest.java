@@ -39,7 +39,7 @@ class SameAsReleasedTest {
 
     private String run(int format, long seed, Path dir) throws IOException {
         Random random = new Random(seed);
-        RandomRequests requests = new RandomRequests(random);
+        RandomRequests requests = new RandomRequests(random, format);
         try (Replica one = new Replica(dir.resolve("0"), 0, 2);
                 Replica other = new Replica(dir.resolve("1"), 1, 2)) {
             List<Replica> shards = List.of(one, other);

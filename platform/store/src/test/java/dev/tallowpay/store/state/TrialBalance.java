@@ -43,6 +43,7 @@ final class TrialBalance {
                 state.creditsInTransit(other, recollections.get(other), sum::add);
             }
         }
+        state.feesOwed(recollections, sum::add);
         state.balances(recollections, (owner, account) -> sum.add(Build.gainOf(owner, account)));
         return true;
     }

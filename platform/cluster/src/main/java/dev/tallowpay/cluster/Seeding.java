@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 
 /**
  * A new cluster's folder while a restore fills it. No node starts from it until that has finished, and a restore that was
- * interrupted begins again.
+ * interrupted begins again, but keeps its {@link #downloads}.
  */
 public final class Seeding implements AutoCloseable {
     private final Folder folder;
@@ -112,6 +112,11 @@ public final class Seeding implements AutoCloseable {
         return Files.createDirectories(data.snapshots().resolve("restored"));
     }
 
+    /** A place in the node's data folder that outlasts an interruption, and goes once the restore has finished. */
+    public Path downloads(Slot store) {
+        return data(store).dir().resolve("downloads");
+    }
+
     /** The checkpoint ends with the entry of this index. */
     public void seed(Slot store, Path checkpoint, long index) throws IOException {
         LineageFile.endAt(checkpoint, index);
@@ -119,6 +124,9 @@ public final class Seeding implements AutoCloseable {
     }
 
     public void finish() throws IOException {
+        for (Slot store : stores()) {
+            Folders.delete(downloads(store));
+        }
         Manifest.write(cluster);
         Files.delete(folder.restoring());
         Folders.sync(folder.dir());

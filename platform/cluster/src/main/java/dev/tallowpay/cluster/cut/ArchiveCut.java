@@ -6,6 +6,7 @@ import dev.tallowpay.cluster.Blueprint;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.store.backup.ArchivedCluster;
+import dev.tallowpay.store.backup.GroupRestore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,9 +112,14 @@ public final class ArchiveCut implements SavedCut {
     }
 
     @Override
-    public long extract(int group, Path folder) throws IOException {
+    public long extract(int group, Path folder, Path downloads) throws IOException {
+        GroupRestore restore = Objects.requireNonNull(choice.cut().groups().get(group));
         try (Aliases alias = Aliases.of(Map.of("restored", folder))) {
-            return Objects.requireNonNull(choice.cut().groups().get(group)).into(alias.path("restored"), !leaveHistory);
+            long index = restore.into(alias.path("restored"));
+            if (!leaveHistory) {
+                restore.fetchHistory(alias.path("restored"), downloads);
+            }
+            return index;
         }
     }
 

@@ -49,7 +49,7 @@ public final class BackupCut implements SavedCut {
     }
 
     @Override
-    public long extract(int group, Path folder) throws IOException {
+    public long extract(int group, Path folder, Path downloads) throws IOException {
         for (Contents.Item item : shard(group).files()) {
             backup.blobs().extract(item, folder);
         }

@@ -67,7 +67,7 @@ public final class Restore {
     /** The first of a group's replicas gets the checkpoint, and the others a copy of that. */
     private static void seed(SavedCut cut, Seeding seeding, List<Slot> replicas) throws IOException {
         Path checkpoint = seeding.emptyCheckpoint(replicas.getFirst());
-        long index = cut.extract(replicas.getFirst().group(), checkpoint);
+        long index = cut.extract(replicas.getFirst().group(), checkpoint, seeding.downloads(replicas.getFirst()));
         for (Slot other : replicas.subList(1, replicas.size())) {
             Path copy = seeding.emptyCheckpoint(other);
             try (DirectoryStream<Path> files = Files.newDirectoryStream(checkpoint)) {

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Set;
@@ -24,11 +25,15 @@ public interface SavedCut extends Closeable {
     /** Throws {@link InputException} if a cluster of this topology could not use it. */
     default void requireFit(Topology topology) {}
 
-    /** Puts the group's checkpoint into an empty folder, checked and synced, and returns the index of its last entry. */
-    long extract(int group, Path folder) throws IOException;
+    /**
+     * Puts the group's checkpoint into an empty folder, checked and synced, and returns the index of its last entry.
+     *
+     * @param downloads a place on the same file system, for what a repeat should not have to fetch again
+     */
+    long extract(int group, Path folder, Path downloads) throws IOException;
 
     /** Checks it as {@link #extract} does. It may use an empty folder for that. */
     default void verify(int group, Path scratch) throws IOException {
-        extract(group, scratch);
+        extract(group, Files.createDirectory(scratch.resolve("checkpoint")), scratch.resolve("downloads"));
     }
 }

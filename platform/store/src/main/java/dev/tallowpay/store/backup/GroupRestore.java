@@ -60,11 +60,10 @@ public final class GroupRestore {
     }
 
     /**
-     * Fills an empty folder with a checkpoint, and returns the index of its last entry.
-     *
-     * @param withHistory also fetch the segments that had left the group's disks
+     * Fills an empty folder with a checkpoint, and returns the index of its last entry. The history that had left the
+     * group's disks stays in the archive, until {@link #fetchHistory}.
      */
-    public long into(Path folder, boolean withHistory) throws IOException {
+    public long into(Path folder) throws IOException {
         Path root = folder.resolve("replaying");
         Path checkpoint = root.resolve("checkpoint");
         long index;
@@ -78,9 +77,6 @@ public final class GroupRestore {
             index = replay.checkpoint(checkpoint);
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);
-        }
-        if (withHistory) {
-            fetchHistory(checkpoint);
         }
         try (DirectoryStream<Path> files = Files.newDirectoryStream(checkpoint)) {
             for (Path file : files) {
@@ -117,18 +113,30 @@ public final class GroupRestore {
                 false);
     }
 
-    private void fetchHistory(Path checkpoint) throws IOException {
+    /**
+     * Makes a checkpoint one that needs no archive.
+     *
+     * @param downloads a folder on the same file system. Segments are named by their contents, so what any earlier try has
+     *     left there whole is not fetched again
+     */
+    public void fetchHistory(Path checkpoint, Path downloads) throws IOException {
         String history;
         try (SavedState saved = SavedState.open(checkpoint, objects.group(), foundingGroups)) {
             history = saved.historyName();
         }
-        List<Map.Entry<String, ObjectRef>> segments =
-                List.copyOf(HistoryFiles.detachFromArchive(checkpoint, history).entrySet());
+        Map<String, ObjectRef> segments = HistoryFiles.detachFromArchive(checkpoint, history);
+        Files.createDirectories(downloads);
+        List<Map.Entry<String, ObjectRef>> lacking = segments.entrySet().stream()
+                .filter(segment -> !HistoryFiles.isWhole(downloads.resolve(segment.getKey())))
+                .toList();
         try (var ahead =
-                new ReadAhead<>(segments.stream().map(Map.Entry::getValue).toList(), this::readWithin)) {
-            for (Map.Entry<String, ObjectRef> segment : segments) {
-                Files.write(checkpoint.resolve(segment.getKey()), ahead.next());
+                new ReadAhead<>(lacking.stream().map(Map.Entry::getValue).toList(), this::readWithin)) {
+            for (Map.Entry<String, ObjectRef> segment : lacking) {
+                Files.write(downloads.resolve(segment.getKey()), ahead.next());
             }
+        }
+        for (String name : segments.keySet()) {
+            Folders.sync(Files.createLink(checkpoint.resolve(name), downloads.resolve(name)));
         }
     }
 

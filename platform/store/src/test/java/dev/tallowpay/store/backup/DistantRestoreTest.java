@@ -113,7 +113,7 @@ class DistantRestoreTest {
                     .orElseThrow();
 
             assertThat(Objects.requireNonNull(cut.groups().get(0))
-                            .into(Files.createDirectories(StateFiles.live(dir.resolve("restored"))), true))
+                            .into(Files.createDirectories(StateFiles.live(dir.resolve("restored")))))
                     .isEqualTo(lastIndex - 1);
         }
     }

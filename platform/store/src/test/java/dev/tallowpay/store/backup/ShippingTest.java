@@ -463,7 +463,7 @@ class ShippingTest {
         for (var group : cut.groups().entrySet()) {
             Path state = dir.resolve("restored-" + group.getKey());
             LoggedGroup source = groups.get(group.getKey());
-            group.getValue().into(Files.createDirectories(StateFiles.live(state)), true);
+            restoreWhole(group.getValue(), StateFiles.live(state), state.resolveSibling("downloads-" + serial++));
             try (StateMachine restored = LoggedGroup.open(state, group.getKey())) {
                 assertThat(source.contentsOf(restored).subList(0, 2))
                         .isEqualTo(source.truth.lastEntry().getValue().subList(0, 2));
@@ -479,15 +479,39 @@ class ShippingTest {
         byte[] right = Files.readAllBytes(segment);
         shipAll();
         GroupRestore group = Objects.requireNonNull(cut(nowMs).groups().get(0));
-        group.into(Files.createDirectory(dir.resolve("whole")), true);
+        restoreWhole(group, dir.resolve("whole"), dir.resolve("downloads"));
         assertThat(dir.resolve("whole").resolve(Sha256.of(right) + ".segment")).hasBinaryContent(right);
 
         Files.write(segment, new byte[right.length]);
         assertThatThrownBy(() -> restore(nowMs)).hasMessageContaining("does not match");
         Files.delete(segment);
         assertThatThrownBy(() -> restore(nowMs)).hasMessageContaining("is missing");
-        group.into(Files.createDirectory(dir.resolve("without")), false);
+        group.into(Files.createDirectory(dir.resolve("without")));
         assertThat(dir.resolve("without")).isDirectoryNotContaining("glob:**.segment");
+    }
+
+    @Test
+    void aRepeatedRestoreFetchesOnlyTheSegmentsThatItLacksWhole() throws Exception {
+        pay(0);
+        Path segment = root.resolve(groups.getFirst().archiveHistory(archive));
+        byte[] right = Files.readAllBytes(segment);
+        String name = Sha256.of(right) + ".segment";
+        shipAll();
+        GroupRestore group = Objects.requireNonNull(cut(nowMs).groups().get(0));
+        Path downloads = Files.createDirectory(dir.resolve("downloads"));
+        Files.write(downloads.resolve(name), Arrays.copyOf(right, right.length / 2));
+
+        restoreWhole(group, dir.resolve("first"), downloads);
+        assertThat(dir.resolve("first").resolve(name)).hasBinaryContent(right);
+
+        Files.delete(segment);
+        restoreWhole(group, dir.resolve("second"), downloads);
+        assertThat(dir.resolve("second").resolve(name)).hasBinaryContent(right);
+    }
+
+    private static void restoreWhole(GroupRestore group, Path folder, Path downloads) throws IOException {
+        group.into(Files.createDirectories(folder));
+        group.fetchHistory(folder, downloads);
     }
 
     @Test
@@ -632,7 +656,7 @@ class ShippingTest {
         for (var group : cut.groups().entrySet()) {
             Path state = dir.resolve("restored-" + serial++);
             LoggedGroup source = groups.get(group.getKey());
-            group.getValue().into(Files.createDirectories(StateFiles.live(state)), true);
+            restoreWhole(group.getValue(), StateFiles.live(state), state.resolveSibling("downloads-" + serial++));
             try (StateMachine restored = LoggedGroup.open(state, group.getKey())) {
                 assertThat(source.contentsOf(restored))
                         .isEqualTo(Objects.requireNonNull(

@@ -182,7 +182,7 @@ public record Exchange(
             case BACKLOGGED -> refuse(Cause.UNFAIR);
             case COLD -> {
                 switch (view.operationCase()) {
-                    case REFUND, CAPTURE, VOID_HOLD -> answer(Rejection.Reason.ARCHIVE_UNAVAILABLE);
+                    case REFUND, CAPTURE, VOID_HOLD, FUND -> answer(Rejection.Reason.ARCHIVE_UNAVAILABLE);
                     default -> refuse(Cause.UNFAIR);
                 }
             }

@@ -22,6 +22,7 @@ public final class LedgerRole implements Role {
     private final History history;
     private final LostOrders lostOrders;
     private final Checkouts checkouts;
+    private final Funds funds;
     private final Settlement settlement;
     private final CreditWatch credits;
 
@@ -35,6 +36,7 @@ public final class LedgerRole implements Role {
         settlement = new Settlement(node, store, heapBytes);
         ReservationSweep.start(store, routing, settlement);
         checkouts = new Checkouts(node.loop(), settlement, new Shortages(store, routing, settlement));
+        funds = new Funds(node.loop(), settlement, lostOrders);
         credits = new CreditWatch(node.loop(), settlement, completeness);
     }
 
@@ -63,6 +65,7 @@ public final class LedgerRole implements Role {
             case REFUND -> Payments.refund(exchange, lostOrders);
             case CAPTURE -> Payments.capture(exchange, lostOrders);
             case VOID_HOLD -> Payments.voidHold(exchange, lostOrders);
+            case FUND -> funds.fund(exchange);
             case TOP_UP -> Payments.topUp(exchange);
             case PAYOUT -> Payments.payOut(exchange);
             case READ_ACCOUNT -> readAccount(exchange);

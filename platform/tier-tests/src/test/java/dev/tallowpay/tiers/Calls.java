@@ -4,6 +4,7 @@ import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Capture;
 import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Checkout;
+import dev.tallowpay.domain.Funding;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.OrderRef;
@@ -91,6 +92,21 @@ final class Calls {
                 .setCheckout(Checkout.newBuilder()
                         .setBasket(basket(merchant, sku, quantity))
                         .setExpectedTotal(total));
+    }
+
+    /** With an offer for its expected total. */
+    static Request.Builder offered(Request.Builder checkout, String operator, long fee, long expiresMs) {
+        Checkout.Builder offered = checkout.getCheckout().toBuilder();
+        offered.getTermsBuilder()
+                .setOperator(Party.OPERATOR.id(operator))
+                .setTotal(offered.getExpectedTotal())
+                .setFee(fee)
+                .setExpiresMs(expiresMs);
+        return checkout.clone().setOfferedCheckout(offered);
+    }
+
+    static Request.Builder fund(String operator, String key, String orderId) {
+        return by(operator, key).setFund(Funding.newBuilder().setOrderId(orderId));
     }
 
     static Request.Builder addToCart(String shopper, String key, String merchant, String sku, long quantity) {

@@ -42,7 +42,7 @@ import java.util.function.UnaryOperator;
 
 /** One shard's real state machine, with no replication. */
 final class Shard implements AutoCloseable {
-    private static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+    static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
     interface Observer extends BiConsumer<Call, Request> {}
 

@@ -159,6 +159,11 @@ final class World implements AutoCloseable {
                 .shardOf(subject);
     }
 
+    /** What the shards' wall clocks say. */
+    long nowMs() {
+        return Shard.START_MS + time.elapsedMillis();
+    }
+
     Roster roster() {
         return roster;
     }

@@ -1,0 +1,162 @@
+package dev.tallowpay.tiers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.KeyState;
+import dev.tallowpay.domain.OrderIds;
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.store.api.v4.Decline;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.OrderStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** There are five tickets and five rooms at 500 each, and rooms are held. An order has two, a fee of 100, and 20 s to be funded. */
+class CardOrdersTest extends Shop {
+    private final String operator = world.subjectOn(0, "operator:o");
+    private final String bank = world.subjectOn(0, "operator:bank");
+
+    CardOrdersTest() throws IOException {
+        world.ask(Calls.limit(merchant, "ticket", "ticket", 500, 5));
+        Request.Builder room = Calls.limit(merchant, "room", "room", 500, 5);
+        room.getSetPriceBuilder().setHoldS(30);
+        world.ask(room);
+    }
+
+    @Test
+    void anOrderTakesItsUnitsAndNoMoneyUntilItExpires() {
+        String order = order("ticket");
+        settle();
+        assertIs(order, OrderStatus.State.UNFUNDED, "ticket", 3);
+        assertThat(decline(Calls.capture(merchant, "c", order, 1))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertThat(decline(Calls.refund(merchant, "r", order, 1))).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+
+        world.time.pass(Duration.ofSeconds(20));
+
+        assertThat(decline(Calls.fund(bank, "late", order))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertThat(world.ask(Calls.lookUp(bank, "late")).getKeyState()).isEqualTo(KeyState.KEY_STATE_NOT_APPLIED);
+        assertIs(order, OrderStatus.State.EXPIRED, "ticket", 5);
+        assertThat(history(bank)).isEmpty();
+        assertBalances(0, 0, 0);
+    }
+
+    @Test
+    void itIsFundedOnceEvenBeforeItHasSettledAndItsRefundsGoToTheFunder() {
+        String order = order("ticket");
+        Response first = world.ask(Calls.fund(bank, "f", order));
+        assertThat(first.hasFunded()).isTrue();
+        assertThat(world.ask(Calls.order(shopper, order)).getOrder().getStatus().getCaptured())
+                .isEqualTo(1_000);
+        assertThat(world.balance(bank)).isEqualTo(-1_000);
+
+        assertThat(world.ask(Calls.fund(bank, "f", order)))
+                .isEqualTo(first.toBuilder().setReplayed(true).build());
+        assertThat(decline(Calls.fund(bank, "second", order))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertThat(decline(Calls.fund(operator, "f", order))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertThat(rejection(Calls.topUp(bank, "f", shopper, 1))).isEqualTo(Rejection.Reason.KEY_REUSED);
+        assertThat(List.of(Calls.lookUp(bank, "f"), Calls.close(bank, "f")))
+                .map(world::ask)
+                .allSatisfy(key -> assertThat(key)
+                        .extracting(Response::getKeyState, Response::getRequestId)
+                        .containsExactly(KeyState.KEY_STATE_APPLIED, first.getRequestId()));
+        world.ask(Calls.refund(merchant, "r", order, 250));
+
+        assertBalances(675, 75, -750);
+        assertIs(order, OrderStatus.State.PAID, "ticket", 3);
+        assertThat(history(bank)).map(Entry::getChange).containsExactly(-1_000L, 250L);
+        assertThat(history(bank)).map(entry -> OrderIds.of(bank, entry)).containsOnly(order);
+    }
+
+    @Test
+    void aHoldBeginsWithItsFundingAndWhatIsNotCapturedGoesToTheFunder() {
+        String order = order("room");
+        world.time.pass(Duration.ofSeconds(15));
+        world.ask(Calls.fund(bank, "f", order));
+        world.time.pass(Duration.ofSeconds(25));
+        assertIs(order, OrderStatus.State.HELD, "room", 3);
+
+        world.ask(Calls.capture(merchant, "c", order, 600));
+
+        assertBalances(540, 60, -600);
+        assertIs(order, OrderStatus.State.PAID, "room", 3);
+    }
+
+    @Test
+    void aFundedHoldThatExpiresGivesAllBack() {
+        String order = order("room");
+        world.ask(Calls.fund(bank, "f", order));
+        world.time.pass(Duration.ofSeconds(31));
+
+        assertBalances(0, 0, 0);
+        assertIs(order, OrderStatus.State.EXPIRED, "room", 5);
+    }
+
+    @Test
+    void aVoidedOrderOrOneThatAShopperHasPaidCannotBeFunded() {
+        String order = order("ticket");
+        String prepaid = place(buyTea("tea", 1, 100));
+        settle();
+        world.ask(Calls.voidHold(merchant, "v", order));
+
+        assertThat(decline(Calls.fund(bank, "f", order))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertThat(decline(Calls.fund(bank, "g", prepaid))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertIs(order, OrderStatus.State.VOIDED, "ticket", 5);
+    }
+
+    @Test
+    void anUnknownOrderLeavesTheKeyOpen() {
+        String order = order("ticket");
+        String ofNoMerchant =
+                order.substring(0, 16) + (order.startsWith("AAAA", 16) ? "BBBB" : "AAAA") + order.substring(20);
+
+        for (String id : List.of("nonsense", "A".repeat(20) + ".nobody", ofNoMerchant)) {
+            assertThat(rejection(Calls.fund(bank, "f", id))).isEqualTo(Rejection.Reason.UNKNOWN_ORDER);
+        }
+        assertThat(world.ask(Calls.fund(bank, "f", order)).hasFunded()).isTrue();
+    }
+
+    @Test
+    void aKeyThatWasReferredAndIsThenClosedNeverFunds() {
+        String order = order("ticket");
+        settle();
+        world.ledgers.forEach(ledger -> world.network.cut.add(List.of(ledger.host(), world.shardOf(merchant))));
+        world.attempt(0, Calls.fund(bank, "f", order));
+        world.network.cut.clear();
+
+        assertThat(world.ask(Calls.lookUp(bank, "f")).getKeyState()).isEqualTo(KeyState.KEY_STATE_OPEN);
+        assertThat(rejection(Calls.topUp(bank, "f", shopper, 1))).isEqualTo(Rejection.Reason.KEY_REUSED);
+        assertThat(world.ask(Calls.close(bank, "f")).getKeyState()).isEqualTo(KeyState.KEY_STATE_NOT_APPLIED);
+        assertThat(decline(Calls.fund(bank, "f", order))).isEqualTo(Decline.Reason.KEY_CLOSED);
+        assertThat(world.ask(Calls.fund(bank, "another", order)).hasFunded()).isTrue();
+    }
+
+    private String order(String sku) {
+        Request.Builder checkout = Calls.offered(
+                Calls.checkout(shopper, "k", merchant, sku, 2, 1_000), operator, 100, world.nowMs() + 20_000);
+        checkout.getOfferedCheckoutBuilder().getTermsBuilder().setCard(true);
+        return place(checkout);
+    }
+
+    private void assertIs(String order, OrderStatus.State state, String sku, long stock) {
+        settle();
+        assertThat(world.ask(Calls.product(merchant, sku)).getProduct().getStock())
+                .isEqualTo(stock);
+        assertThat(List.of(shopper, merchant))
+                .map(party -> world.ask(Calls.order(party, order))
+                        .getOrder()
+                        .getStatus()
+                        .getState())
+                .containsOnly(state);
+    }
+
+    private void assertBalances(long ofMerchant, long fees, long ofFunder) {
+        world.time.pass(Duration.ofSeconds(15));
+        assertThat(List.of(shopper, merchant, operator, bank))
+                .map(world::balance)
+                .containsExactly(World.OPENING_CREDIT, ofMerchant, fees, ofFunder);
+    }
+}

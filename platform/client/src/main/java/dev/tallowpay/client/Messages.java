@@ -225,7 +225,7 @@ public final class Messages {
      * One movement of the caller's money.
      *
      * @param type {@code order}, {@code refund}, {@code top_up}, {@code payout}, {@code capture}, {@code void}, {@code expiry},
-     *     {@code funding} or {@code fees}
+     *     {@code funding} or "fees"
      * @param feeChange for a merchant: what went to the operator in place of its balance, or came back from there
      * @param adjustments null unless it is an order with an offer, and so are the rest
      */
@@ -249,6 +249,33 @@ public final class Messages {
      * @param completeThrough no event after this page has an earlier time
      */
     public record Events(List<Event> events, String next, boolean more, String completeThrough) {}
+
+    /**
+     * An {@link Event} of an order, as its merchant has it.
+     *
+     * @param id the same whenever the event comes again, and no other's
+     * @param total null unless its type is {@code order}, and so are the items
+     */
+    public record FeedEvent(
+            String id,
+            String merchant,
+            long sequence,
+            String type,
+            long change,
+            String counterparty,
+            String orderId,
+            String time,
+            @Nullable Long total,
+            @Nullable List<QuotedItem> items,
+            @Nullable String reference,
+            @Nullable Long heldChange,
+            @Nullable Long feeChange,
+            @Nullable List<Adjustment> adjustments,
+            @Nullable Long fee,
+            @Nullable String funding) {}
+
+    /** It may be empty although there is more. Store {@code next} once its events are dealt with. */
+    public record FeedPage(List<FeedEvent> events, String next, boolean more) {}
 
     /**
      * The fate of a key.

@@ -9,6 +9,7 @@ import dev.tallowpay.client.Messages.CartAddition;
 import dev.tallowpay.client.Messages.CartLine;
 import dev.tallowpay.client.Messages.Checkout;
 import dev.tallowpay.client.Messages.Events;
+import dev.tallowpay.client.Messages.FeedPage;
 import dev.tallowpay.client.Messages.Funded;
 import dev.tallowpay.client.Messages.KeyState;
 import dev.tallowpay.client.Messages.Offer;
@@ -28,6 +29,7 @@ import dev.tallowpay.client.Messages.TopUp;
 import dev.tallowpay.client.Messages.Voided;
 import dev.tallowpay.overload.CallDates;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -222,8 +224,29 @@ public final class TallowpayClient {
 
     /** If there is no event yet, waits for one: so long, or until an attempt's budget is nearly spent. The page is then empty. */
     public Call<Events> awaitEvents(String after, int limit, Duration wait) {
-        long millis = (wait.compareTo(LONGEST_WAIT) < 0 ? wait : LONGEST_WAIT).toMillis();
-        return get(Target.of("/v1/events?after=%s&limit=" + limit, after).waiting(millis), Events.class);
+        return get(Target.of("/v1/events?after=%s&limit=" + limit, after).waiting(millisOf(wait)), Events.class);
+    }
+
+    /** For an operator: all merchants' order events, at least once. It waits as {@link #awaitEvents} does. */
+    public Call<FeedPage> feed(String after, Duration wait) {
+        return feed(after, wait, 0, 1);
+    }
+
+    /** One of so many parts, from 0. Each has merchants and cursors of its own. */
+    public Call<FeedPage> feed(String after, Duration wait, int part, int parts) {
+        return get(
+                Target.of("/v1/feed?after=%s&part=" + part + "&parts=" + parts, after)
+                        .waiting(millisOf(wait)),
+                FeedPage.class);
+    }
+
+    /** The first page of a part, without the events from before that time. */
+    public Call<FeedPage> feedSince(Instant time, int part, int parts) {
+        return get(Target.of("/v1/feed?since=%s&part=" + part + "&parts=" + parts, time.toString()), FeedPage.class);
+    }
+
+    private static long millisOf(Duration wait) {
+        return (wait.compareTo(LONGEST_WAIT) < 0 ? wait : LONGEST_WAIT).toMillis();
     }
 
     /** An {@code open} key may still take effect; only closing it settles the matter. */

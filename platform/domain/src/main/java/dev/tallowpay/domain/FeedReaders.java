@@ -105,6 +105,11 @@ public final class FeedReaders {
         private byte[] request;
         private int turns;
 
+        /** Whether the latest page had more behind it, and since when. */
+        private boolean searching;
+
+        private long changedAt = beganAt;
+
         /** The latest page, which had no events. */
         private @Nullable Reply empty;
 
@@ -169,7 +174,9 @@ public final class FeedReaders {
             }
             FeedSlice slice = Trusted.parse(FeedSlice.parser(), page);
             long now = loop.nanos();
-            limit = slice.getMore() ? endOfSearch() : until;
+            changedAt = slice.getMore() == searching ? changedAt : now;
+            searching = slice.getMore();
+            limit = searching ? endOfSearch() : until;
             if (closed || limit.expiredAt(now)) {
                 end(reply);
                 return;
@@ -179,13 +186,14 @@ public final class FeedReaders {
                     .setReadFeed(ReadFeed.newBuilder().setAfter(slice.getNext()))
                     .build()
                     .toByteArray();
-            long pauseNanos = Math.clamp((now - beganAt) / 2, SHORTEST_PAUSE.toNanos(), EventWaits.PERIOD.toNanos());
+            long pauseNanos = Math.clamp((now - changedAt) / 2, SHORTEST_PAUSE.toNanos(), EventWaits.PERIOD.toNanos());
             loop.after(Duration.ofNanos(Math.min(pauseNanos, limit.remainingNanos(now))), this::queue);
         }
 
         private Deadline endOfSearch() {
             long halfLeft = first.context().deadline().remainingNanos(beganAt) / 2;
-            return new Deadline(beganAt + Math.min(SEARCH_TIME.toNanos(), halfLeft));
+            long allowed = Math.max(until.remainingNanos(beganAt), Math.min(SEARCH_TIME.toNanos(), halfLeft));
+            return new Deadline(beganAt + allowed).earlierOf(new Deadline(changedAt + SEARCH_TIME.toNanos()));
         }
 
         private void end(Reply reply) {

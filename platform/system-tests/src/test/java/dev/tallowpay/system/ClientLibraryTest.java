@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.CartLine;
 import dev.tallowpay.client.Messages.Event;
+import dev.tallowpay.client.Messages.FeedPage;
 import dev.tallowpay.client.Messages.Item;
 import dev.tallowpay.client.Messages.Order;
 import dev.tallowpay.client.Messages.Receipt;
@@ -18,6 +19,8 @@ import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +71,26 @@ class ClientLibraryTest {
 
             Write<Receipt> payment = ann.checkout(BASKET, 100).withKey(" \"odd\" / key\\ ");
             Receipt receipt = payment.send().orElseThrow();
+            TallowpayClient support = client(running, "operator:support");
+            FeedPage sales = support.feed(TallowpayClient.FROM_START, Duration.ofSeconds(20))
+                    .send()
+                    .orElseThrow();
+            assertThat(sales.events()).singleElement().satisfies(sale -> {
+                assertThat(sale.orderId()).isEqualTo(receipt.orderId());
+                assertThat(sale.items())
+                        .isEqualTo(support.order(sale.orderId())
+                                .send()
+                                .orElseThrow()
+                                .items());
+            });
+            assertThat(support.feed(sales.next(), Duration.ZERO)
+                            .send()
+                            .orElseThrow()
+                            .events())
+                    .isEmpty();
+            Instant later = Instant.parse(sales.events().getFirst().time()).plusMillis(1);
+            assertThat(support.feedSince(later, 0, 1).send().orElseThrow().events())
+                    .isEmpty();
             assertThat(payment.close().orElseThrow()).isEqualTo(receipt);
             assertThat(ann.lookUpKey(payment.key()).send().orElseThrow().requestId())
                     .isEqualTo(receipt.requestId());

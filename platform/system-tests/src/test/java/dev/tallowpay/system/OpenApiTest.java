@@ -126,6 +126,11 @@ class OpenApiTest {
                 .doesNotContain("paid");
         assertThat(caller.read(seller, "/v1/events?wait_ms=5000")).contains("capture", "void", "payout");
         assertThat(caller.read(seller, "/v1/events?after=5&wait_ms=200")).contains("\"events\":[]");
+        assertThat(caller.read("operator:o", first)).isEqualTo(caller.read(seller, first));
+        assertThat(caller.read("operator:o", "/v1/feed?wait_ms=5000"))
+                .contains("\"sku\":\"room\"", "capture", "refund")
+                .doesNotContain("payout");
+        caller.expect(403, seller, "GET /v1/feed", "-", "");
         assertThat(caller.read(seller, room)).contains("\"stock\":1");
         assertThat(caller.read(MERCHANT, "/v1/products")).contains("\"stock\":null");
         caller.twice(200, seller, "DELETE " + room, "remove", "");

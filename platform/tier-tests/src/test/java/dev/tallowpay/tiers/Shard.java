@@ -73,9 +73,16 @@ final class Shard implements AutoCloseable {
             done.accept(new Reply.Answer(answer));
         };
         host.every(Duration.ofMillis(100), state::maintain);
-        host.every(
-                Duration.ofSeconds(1),
-                () -> command(Command.newBuilder().setTick(Tick.newBuilder().setEpoch(time.nanos() | 1))));
+        host.every(Duration.ofSeconds(1), this::tick);
+        host.every(Duration.ofMillis(50), () -> {
+            if (state.tickAfter().isZero()) {
+                tick();
+            }
+        });
+    }
+
+    private void tick() {
+        command(Command.newBuilder().setTick(Tick.newBuilder().setEpoch(time.nanos() | 1)));
     }
 
     private byte[] changed(Request feedQuery) {

@@ -40,6 +40,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -85,7 +86,7 @@ final class World implements AutoCloseable {
     private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
     private final Map<Enum<?>, Integer> served = new HashMap<>();
     private final CreditWait credits;
-    private final Map<ObjectRef, byte[]> archive = new ConcurrentHashMap<>();
+    final Map<ObjectRef, byte[]> archive = new ConcurrentHashMap<>();
     private final boolean sealsLag;
     private Roster roster;
     private int attempts;
@@ -291,11 +292,13 @@ final class World implements AutoCloseable {
     private void startShard() throws IOException {
         int number = shards.size();
         Path own = folder.resolve("shard-" + number);
-        SectionSource archived = (object, offset, bytes, _) ->
-                Arrays.copyOfRange(archive.get(object), (int) offset, (int) offset + bytes);
+        SectionSource archived = (object, offset, bytes, _) -> Arrays.copyOfRange(
+                Optional.ofNullable(archive.get(object)).orElseThrow(IOException::new),
+                (int) offset,
+                (int) offset + bytes);
         StateMachine state = sealsLag
                 ? LaggingHistory.openState(own, number, placement.shards(), archived, random.nextLong())
-                : PromptHistory.openState(own, number, placement.shards());
+                : PromptHistory.openState(own, number, placement.shards(), archived);
         shards.add(new Shard(time, state, archive, (call, request) -> {
             served.merge(
                     request.hasQuery()

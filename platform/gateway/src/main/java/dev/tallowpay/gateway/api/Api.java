@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Verdict;
@@ -257,12 +258,19 @@ public final class Api implements RequestHandler {
         if (exchange.draft != null) {
             features.require(Features.MARKETPLACE, "offers");
         }
+        if (route == Route.READ_FEED) {
+            readFeed(opened, exchange);
+            return;
+        }
+        if (route == Route.READ_ORDER && Party.of(opened.subject()) == Party.OPERATOR) {
+            features.require(Features.MARKETPLACE, "an operator's read of an order");
+        }
         if (edge.turnAway(opened.head(), exchange)) {
             return;
         }
         Attempt attempt = attempts.read(opened, requireNonNull(exchange.requestId));
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
-        Duration wait = route == Route.LIST_EVENTS ? Paging.longestWait(opened.target()) : Duration.ZERO;
+        Duration wait = route.waits() ? Paging.longestWait(opened.target()) : Duration.ZERO;
         if (wait.isPositive()) {
             Deadline until = LongPolls.end(request, wait, opened.head().deadline(), exchange.tokenEnds());
             edge.submit(attempt, first -> exchange.awaitEvents(attempt, first, until));
@@ -271,6 +279,14 @@ public final class Api implements RequestHandler {
         } else {
             PaddedKey.submit(edge, attempt, padded, exchange);
         }
+    }
+
+    private void readFeed(AttemptReader.Opened opened, Exchange exchange) throws BadRequest {
+        Attempt attempt = attempts.read(opened, requireNonNull(exchange.requestId));
+        Duration wait = Paging.longestWait(opened.target());
+        features.require(Features.MARKETPLACE, "the feed");
+        Deadline until = LongPolls.end(opened.inbound(), wait, opened.head().deadline(), exchange.tokenEnds());
+        edge.readFeed(attempt, until, verdict -> exchange.endUntimed(exchange.word(verdict)));
     }
 
     /** Null if the request is to be read. */
@@ -485,6 +501,15 @@ public final class Api implements RequestHandler {
             metrics.answered(route, answer.status(), tookNanos);
             if (sample != null) {
                 sample.answered(answer.status(), tookNanos);
+            }
+            send(answer);
+        }
+
+        /** For the feed, whose waits are no latency. */
+        void endUntimed(Outbound answer) {
+            metrics.count(route, answer.status());
+            if (sample != null) {
+                sample.answered(answer.status(), 0);
             }
             send(answer);
         }

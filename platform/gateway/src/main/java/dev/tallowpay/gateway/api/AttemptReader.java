@@ -116,6 +116,9 @@ final class AttemptReader {
         Request built = draft == null
                 ? Operations.read(opened.target(), opened.inbound().body())
                 : Request.newBuilder().setQuote(draft.offer().getBasket()).build();
+        if (built.hasReadOrder() && Party.of(opened.subject()) == Party.OPERATOR) {
+            built = Request.newBuilder().setReadAnyOrder(built.getReadOrder()).build();
+        }
         byte[] asked = built.toByteArray();
         byte[] operation = asked;
         if (built.hasCheckout() && offers.concern(built.getCheckout())) {

@@ -25,7 +25,7 @@ final class LongPolls {
             return 0;
         }
         Target target = Target.match(request);
-        return target == null || target.route() != Route.LIST_EVENTS
+        return target == null || !target.route().waits()
                 ? 0
                 : Math.min(
                         AttemptHeaders.spentMillis(request),

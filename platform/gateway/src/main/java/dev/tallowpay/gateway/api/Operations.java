@@ -69,6 +69,7 @@ final class Operations {
             case READ_ACCOUNT -> request.setReadAccount(ReadAccount.getDefaultInstance());
             case LIST_ORDERS -> request.setListOrders(Paging.history(target));
             case LIST_EVENTS -> request.setListEvents(Paging.history(target));
+            case READ_FEED -> request.setReadFeed(FeedQueries.read(target));
             case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));
             case CLOSE_KEY -> request.setCloseKey(NOTHING).setKey(keyIn(target));
             case MAKE_OFFER, OPENAPI, READY, FIT ->

@@ -35,6 +35,7 @@ enum Route {
     READ_ORDER("GET", "/v1/orders/{order_id}", OperationCase.READ_ORDER),
     LIST_ORDERS("GET", "/v1/orders", OperationCase.LIST_ORDERS, "after", "limit", "order"),
     LIST_EVENTS("GET", "/v1/events", OperationCase.LIST_EVENTS, "after", "limit", "wait_ms"),
+    READ_FEED("GET", "/v1/feed", OperationCase.READ_FEED, "after", "since", "wait_ms", "part", "parts"),
     LOOK_UP_KEY("GET", "/v1/keys/{key}", OperationCase.LOOK_UP_KEY),
     CLOSE_KEY("POST", "/v1/keys/{key}/close", OperationCase.CLOSE_KEY),
     /** Answered by the gateway itself. */
@@ -81,6 +82,10 @@ enum Route {
 
     boolean permits(Party caller) {
         return this == MAKE_OFFER ? caller == Party.OPERATOR : Requests.permitted(caller, operation);
+    }
+
+    boolean waits() {
+        return this == LIST_EVENTS || this == READ_FEED;
     }
 
     /** Whether answers carry an {@code Outcome}. */

@@ -24,6 +24,7 @@ import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.commands.Keys;
 import dev.tallowpay.store.commands.Parts;
+import dev.tallowpay.store.feed.FeedPages;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.Answers;
@@ -49,9 +50,11 @@ public final class Queries {
     private final GroupRecordOrBuilder group;
     private final FileAccess access;
     private final EventPages events;
+    private final FeedPages feed;
     private final ProductPages products;
 
-    public Queries(Parts parts, Table table, GroupRecordOrBuilder group) {
+    public Queries(Parts parts, Table table, GroupRecordOrBuilder group, FeedPages feed) {
+        this.feed = feed;
         this.parts = parts;
         this.group = group;
         holdings = parts.holdings;
@@ -69,6 +72,8 @@ public final class Queries {
             answer.setFromOldData(request.hasQuery() && parts.links.lostHistory());
             if (request.hasIfSettled()) {
                 answer.mergeFrom(ifSettled(request.getIfSettled()));
+            } else if (query.hasFeed()) {
+                answer.mergeFrom(feed.answer(query.getFeed()));
             } else if (query.hasOwner()) {
                 answer.mergeFrom(aboutOwner(query, request.getOpeningCredit()));
             } else {

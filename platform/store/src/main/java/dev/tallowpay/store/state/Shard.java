@@ -27,7 +27,7 @@ final class Shard implements AutoCloseable {
         commands = new Commands(parts);
         checksums = new EntryChecksums(storage.table(), record.getAppliedIndex());
         feed = new FeedPages(parts, storage.recent(), record, checksums::of);
-        queries = new Queries(parts, storage.table(), record);
+        queries = new Queries(parts, storage.table(), record, feed);
         search = new LeaderSearch(parts, storage.recent(), record);
     }
 

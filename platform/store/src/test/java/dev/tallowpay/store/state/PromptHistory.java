@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.HistoryExport;
+import dev.tallowpay.store.history.SectionSource;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.table.MemoryBudget;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -24,8 +25,11 @@ public final class PromptHistory {
     private PromptHistory() {}
 
     /** Opens a state machine that has such a history. */
-    public static StateMachine openState(Path folder, int shard, int foundingShards) throws IOException {
-        return openState(folder, shard, foundingShards, HISTORIES);
+    public static StateMachine openState(Path folder, int shard, int foundingShards, SectionSource archive)
+            throws IOException {
+        Histories with =
+                (files, saved, budget) -> around(Histories.with(archive).open(files, saved, budget));
+        return openState(folder, shard, foundingShards, with);
     }
 
     static StateMachine openState(Path folder, int shard, int foundingShards, Histories histories) throws IOException {

@@ -1,0 +1,191 @@
+package dev.tallowpay.tiers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.FeedSlice;
+import dev.tallowpay.domain.OrderRef;
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Seal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an operator reads. {@link FeedSimulationTest} has the rest. */
+class FeedTest extends Shop {
+    private final FeedReader reader = new FeedReader(0, 1);
+    private final List<Reply> replies = new ArrayList<>();
+
+    FeedTest() throws IOException {}
+
+    @Test
+    void anOperatorSeesAnOrderAsItsMerchantDoesBeforeAndAfterItHasSettled() {
+        String order = place(buyTea("k", 2, 200));
+        assertThat(anyOrder(order).getOrder().getCounterparty().getShopper()).isEqualTo(shopper.split(":", 2)[1]);
+        settle();
+        world.ask(Calls.refund(merchant, "r", order, 50));
+
+        Response seen = anyOrder(order);
+        assertThat(seen.getSeenBy()).isEqualTo(merchant);
+        assertThat(seen.getOrder())
+                .isEqualTo(world.ask(Calls.order(merchant, order)).getOrder());
+        assertThat(seen.getOrder().getStatus().getRefunded()).isEqualTo(50);
+        assertThat(List.of("none", order + "x", order.substring(0, 16) + "AAAA" + order.substring(20)))
+                .allMatch(id -> anyOrder(id).getRejection().getReason() == Rejection.Reason.UNKNOWN_ORDER);
+    }
+
+    @Test
+    void aShardThatIsDownHoldsUpOnlyItsOwnMerchants() {
+        String other = world.subjectOn(0, "merchant:o");
+        world.ask(Calls.setPrice(other, "p", "tea", 100));
+        place(buyTea("k1", 1, 100));
+        place(Calls.checkout(shopper, "k2", other, "tea", 1, 100));
+        settle();
+        world.shardOf(merchant).freeze();
+
+        FeedSlice page = world.ask(reader.request()).getFeed();
+        reader.take(page);
+        assertThat(reader.seen).extracting(FeedReader.Seen::merchant).containsExactly(other);
+        assertThat(page.getMore()).isTrue();
+        assertThat(world.attempt(0, reader.request())).isNotInstanceOf(Reply.Answer.class);
+
+        world.shardOf(merchant).thaw();
+        readToTheEnd();
+        assertThat(reader.seen).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCursorOutlivesAGroupUnlessItsEventsWentWithIt(boolean restored, @TempDir Path dir) throws IOException {
+        place(buyTea("before", 1, 100));
+        settle();
+        List<Shard.Rollback> copies = new ArrayList<>();
+        for (Shard shard : world.shards) {
+            copies.add(shard.copyTo(dir.resolve("copy-" + copies.size())));
+        }
+        world.addShard();
+        moveTheMerchantTo(2);
+        place(buyTea("read", 1, 100));
+        settle();
+        readToTheEnd();
+        place(buyTea("unread", 1, 100));
+        moveTheMerchantTo(0);
+        world.listShards(2);
+
+        if (restored) {
+            for (Shard.Rollback copy : copies) {
+                copy.run();
+            }
+            world.restartLedger(0);
+            world.restartLedger(1);
+            assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+        } else {
+            readToTheEnd();
+            assertThat(reader.seen).extracting(FeedReader.Seen::sequence).containsExactlyInAnyOrder(1L, 2L, 3L);
+        }
+    }
+
+    @Test
+    void aReaderWhoKeepsUpNeedsNoArchive() throws IOException {
+        Shard shard = world.shards.get(1);
+        place(buyTea("archived", 1, 100));
+        settle();
+        shard.command(Command.newBuilder().setSeal(Seal.getDefaultInstance()));
+        shard.archiveAll();
+        place(buyTea("open", 1, 100));
+        settle();
+        readToTheEnd();
+
+        world.archive.clear();
+        shard.restart();
+        place(buyTea("later", 1, 100));
+        settle();
+        readToTheEnd();
+        assertThat(reader.seen).hasSize(3);
+        FeedReader late = new FeedReader(1, 2);
+        late.take(world.ask(late.request()).getFeed());
+        assertThat(late.seen).isEmpty();
+        assertThat(rejection(late.request())).isEqualTo(Rejection.Reason.ARCHIVE_UNAVAILABLE);
+    }
+
+    @Test
+    void aWaitEndsWithTheNextEventOrAtItsTimeWhateverFailsMeanwhile() {
+        await(Duration.ofSeconds(3));
+        await(Duration.ofSeconds(20));
+        settle();
+        world.shardOf(merchant).freeze();
+        world.time.pass(Duration.ofMillis(1_950));
+        assertThat(replies).isEmpty();
+        world.time.pass(Duration.ofMillis(200));
+        assertThat(World.answer(replies.getFirst()).getFeed().getEvents()).isEmpty();
+
+        world.shardOf(merchant).thaw();
+        place(buyTea("k", 1, 100));
+        world.time.pass(Duration.ofSeconds(2));
+        reader.take(World.answer(replies.get(1)).getFeed());
+        assertThat(reader.seen).hasSize(1);
+    }
+
+    @Test
+    void aCrowdOfReadersHasFewCallsUnderWay() {
+        world.network.delay = Duration.ofMillis(50);
+        for (int i = 0; i < 1_100; i++) {
+            await(Duration.ofSeconds(20));
+        }
+        assertThat(replies).hasSize(76).containsOnly(new Reply.Refused(Cause.OVERLOADED));
+        world.time.pass(Duration.ofMillis(290));
+        assertThat(world.served(Query.KindCase.FEED)).isEqualTo(8 * 2);
+
+        world.feed.close();
+        world.time.pass(World.BUDGET);
+        assertThat(replies).hasSize(1_100);
+    }
+
+    private void await(Duration wait) {
+        CallContext context = CallContext.of(Flow.EVENT_WAIT, Deadline.after(World.BUDGET, world.time), Trace.NONE);
+        var _ = world.feed.read(
+                new Call(context, 0, reader.request().build().toByteArray()),
+                Deadline.after(wait, world.time),
+                replies::add);
+    }
+
+    private Response anyOrder(String id) {
+        return world.ask(Request.newBuilder()
+                .setCaller("operator:help")
+                .setReadAnyOrder(OrderRef.newBuilder().setOrderId(id)));
+    }
+
+    private void moveTheMerchantTo(int shard) {
+        world.move(merchant, shard);
+        world.time.pass(Duration.ofSeconds(3));
+        assertThat(world.holderOf(merchant)).isEqualTo(shard);
+    }
+
+    private void readToTheEnd() {
+        for (int pages = 0; pages < 1_000; pages++) {
+            Response response = world.ask(reader.request());
+            assertThat(response.hasFeed()).as("%s", response).isTrue();
+            reader.take(response.getFeed());
+            if (!response.getFeed().getMore()) {
+                return;
+            }
+        }
+        throw new AssertionError("the feed has no end");
+    }
+}

@@ -7,7 +7,9 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Cart;
 import dev.tallowpay.store.api.v4.CartLine;
+import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decline;
+import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.rows.Edits;
 import dev.tallowpay.store.rows.Rows;
@@ -54,6 +56,14 @@ public final class Carts {
         }
     }
 
+    /** A line keeps the units that it has beyond those that were bought. */
+    void takeBought(byte[] shopper, Checkout paid) {
+        CartLine.Builder line = CartLine.newBuilder().setMerchant(paid.getMerchant());
+        for (OrderLine bought : paid.getLinesList()) {
+            change(shopper, line.setSku(bought.getSku()).build(), -bought.getQuantity(), true);
+        }
+    }
+
     public void put(byte[] shopper, Cart cart) {
         byte[] row = rowOf(shopper);
         store(row, Edits.of(rows.get(row)), Span.of(cart.toByteArray()));
@@ -66,7 +76,7 @@ public final class Carts {
         Span merchant = Span.of(line.getMerchant());
         Span sku = Span.of(line.getSku());
         Place place = placeOf(cart, merchant, sku);
-        long quantity = units + (adds ? place.quantity() : 0);
+        long quantity = Math.max(0, units + (adds ? place.quantity() : 0));
         if (quantity == 0 && place.isNew()) {
             return Answers.APPLIED;
         }

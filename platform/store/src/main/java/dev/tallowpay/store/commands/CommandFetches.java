@@ -114,7 +114,7 @@ public record CommandFetches(
                         owner,
                         merchant(checkout.getMerchant()),
                         checkout.getReservation(),
-                        checkout.getClearCart(),
+                        checkout.getClearCart() || checkout.getClearBought(),
                         fetches);
             case TOP_UP -> payment(owner, shopper(write.getTopUp().getShopper()), fetches);
             case PAYOUT ->
@@ -128,6 +128,7 @@ public record CommandFetches(
                 byte[] row = OpenHolds.rowOf(owner, requireNonNull(Recall.orderOf(write)));
                 fetches.add(new Fetch(Fetch.Kind.RECORD, () -> holds.fetch(row)));
             }
+            case REVOKE -> row(RevokedTokens.rowOf(Names.slotOf(write.getRevoke())), fetches);
             case CHANGE_STOCK -> edit(owner, write.getChangeStock().getSku(), fetches);
             case CHANGE_PRICE -> edit(owner, write.getChangePrice().getSku(), fetches);
             case PUT_PRODUCT -> edit(owner, write.getPutProduct().getSku(), fetches);

@@ -11,11 +11,12 @@ import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.recent.Past;
 import dev.tallowpay.store.requests.Answers;
+import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.rows.ExpiringKeys;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a settled key, wherever it is kept: in history or, for a day, in a row. */
-public record Keys(Past past, ExpiringKeys expiring) {
+public record Keys(Past past, ExpiringKeys expiring, Step step) {
     /** Null if it is open. */
     public @Nullable SettledKey find(byte[] owner, byte[] serial, Recalled sealed) {
         Recalled found = past.key(owner, serial, sealed);
@@ -41,10 +42,12 @@ public record Keys(Past past, ExpiringKeys expiring) {
                         : decision.setApplied(settled.getApplied()));
     }
 
-    private static SettledKey keyOf(Entry entry) {
+    private SettledKey keyOf(Entry entry) {
         Applied.Builder result = Applied.newBuilder();
         if (entry.getKind() == Entry.Kind.TOP_UP) {
             result.setCredit(entry.getSerial());
+        } else if (entry.getKind() == Entry.Kind.REFUND) {
+            result = Payments.refunded(entry, step);
         }
         return SettledKey.newBuilder().setKey(entry.getKey()).setApplied(result).build();
     }

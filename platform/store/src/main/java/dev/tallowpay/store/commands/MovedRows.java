@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.MerchantRecord;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.ReservationRecord;
+import dev.tallowpay.store.api.v4.RevocationList;
 import dev.tallowpay.store.moves.Unloading;
 import dev.tallowpay.store.requests.Fields;
 import dev.tallowpay.store.requests.InvalidRequest;
@@ -19,7 +20,8 @@ import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 
 /** Stores a row that a move brings or discards, with what the shard keeps beside it. */
-public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations, OpenHolds holds, OwedFees fees)
+public record MovedRows(
+        Rows rows, ExpiringKeys keys, Reservations reservations, OpenHolds holds, RevokedTokens revoked, OwedFees fees)
         implements Unloading.RowSink {
     @Override
     public void check(byte[] key, byte[] value) {
@@ -30,7 +32,7 @@ public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations,
             case PRODUCT -> ProductRecord.parser();
             case RESERVATION -> ReservationRecord.parser();
             case HOLD -> HoldRecord.parser();
-            case FENCE -> FenceRecord.parser();
+            case FENCE -> RevokedTokens.isRow(key) ? RevocationList.parser() : FenceRecord.parser();
             case MERCHANT -> MerchantRecord.parser();
         };
         InvalidRequest.unless(
@@ -40,6 +42,10 @@ public record MovedRows(Rows rows, ExpiringKeys keys, Reservations reservations,
 
     @Override
     public void put(byte[] key, byte[] value) {
+        if (RevokedTokens.isRow(key)) {
+            revoked.put(key, value);
+            return;
+        }
         switch (StorageKeys.kind(key)) {
             case EXPIRING_KEY -> keys.adopt(key, value);
             case RESERVATION -> reservations.put(key, Records.parse(ReservationRecord.parser(), value));

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Units;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
+import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.Movement;
@@ -21,6 +24,7 @@ import dev.tallowpay.store.settlement.Inbox;
 import dev.tallowpay.store.settlement.Outbox;
 import dev.tallowpay.store.table.Records;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Takes notices to their owners: at once on this shard, and else through the outbox. Nothing here can fail. */
@@ -30,6 +34,7 @@ public record Notices(
         Postings postings,
         Stock stock,
         OpenHolds holds,
+        RevokedTokens revoked,
         OwedFees fees,
         Step step,
         FieldWriter out)
@@ -47,6 +52,10 @@ public record Notices(
     public void take(FlatNotice notice) {
         byte[] owner = notice.owner();
         FlatEntry entry = notice.entry();
+        if (notice.revokedBeforeS() != 0) {
+            revoked.revoke(owner, notice.revokedBeforeS());
+            return;
+        }
         if (entry == null) {
             stock.release(owner, notice.release());
             return;
@@ -94,6 +103,17 @@ public record Notices(
         Rejection.Reason obstacle = obstacleTo(requireNonNull(movement.to()).key());
         Owner funder = movement.funder();
         return obstacle != null || funder == null || movement.amount() == 0 ? obstacle : obstacleTo(funder.key());
+    }
+
+    /** For an operator's write. */
+    Answer revoke(byte[] subject) {
+        Rejection.Reason obstacle = obstacleTo(subject);
+        if (obstacle != null) {
+            return Answers.rejected(obstacle);
+        }
+        long beforeS = TimeUnit.MILLISECONDS.toSeconds(step.timeMs()) + 1;
+        send(FlatNotice.revoking(subject, beforeS));
+        return Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS));
     }
 
     /** Why no payment can go to this owner now; null if it can. */

@@ -44,6 +44,7 @@ public final class Parts {
     public final Stock stock;
     public final Recounts recounts;
     public final Restrictions restrictions;
+    public final RevokedTokens revoked;
     public final OpenHolds openHolds;
     public final Recall recall;
     public final Past past;
@@ -82,7 +83,7 @@ public final class Parts {
 
         recall = new Recall(history);
         past = new Past(history, recent, holdings);
-        keys = new Keys(past, new ExpiringKeys(rows, feeds, record));
+        keys = new Keys(past, new ExpiringKeys(rows, feeds, record), step);
         accounts = new Accounts(rows);
         carts = new Carts(rows);
         published = new PublishedChanges(feeds);
@@ -92,12 +93,13 @@ public final class Parts {
         recounts = new Recounts(holdings, table, stock, step);
         restrictions = new Restrictions(rows, shelves, holdings, step);
         bars = new Bars(table, record);
+        revoked = new RevokedTokens(rows, table, record);
         reprieves = new Reprieves(rows, holdings, record);
         openHolds = new OpenHolds(rows, table, holdings, record, reprieves);
 
         Postings postings = new Postings(accounts, recent, effects, step, load);
         fees = new OwedFees(table, record);
-        notices = new Notices(holdings, outbox, postings, stock, openHolds, fees, step, new FieldWriter());
+        notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new FieldWriter());
         fences = new Fences(rows, notices, record);
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(openHolds, shelves, notices, step);
@@ -105,7 +107,7 @@ public final class Parts {
         writes = new Writes(keys, recent, payments, holds, shelves, links);
         checkouts = new Checkouts(holdings, rows, recall, keys, payments, step);
 
-        MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, fees);
+        MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, revoked, fees);
         Unloading unloading = new Unloading(holdings, table, moved, history, recent);
         moves = new Moves(
                 new Departures(holdings, step, slots -> new Cargo(slots, table, moved::save, history)),

@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.EntryOrBuilder;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Payout;
@@ -17,11 +18,13 @@ import dev.tallowpay.store.api.v4.Refer;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.TopUp;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.Movement;
 import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.requests.Step;
 
 /** The writes that pay another party. Each is given the start of its entry, with its key and that key's serial. */
 public record Payments(Postings postings, Notices notices, Fences fences, Carts carts) {
@@ -37,7 +40,12 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
                 .setReference(checkout.getReference())
                 .setHoldS(checkout.getHoldS())
                 .setReservation(checkout.getReservation());
-        return checkout(Owner.of(shopper), Movement.of(entry), checkout.getClearCart());
+        Owner payer = Owner.of(shopper);
+        Answer answer = checkout(payer, Movement.of(entry), checkout.getClearCart());
+        if (checkout.getClearBought() && answer.getDecision().hasApplied()) {
+            carts.takeBought(payer.key(), checkout);
+        }
+        return answer;
     }
 
     /** Nothing has changed unless the answer is that it was applied. */
@@ -101,8 +109,16 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
         Answer answer = pay(merchant, Names.shopper(refund.getOrder().getShopper()), refund.getAmount() - fee, entry);
         if (answer.getDecision().hasApplied()) {
             notices.owe(Owner.of(merchant), Span.of(order.operator()), -fee);
+            return Answers.applied(refunded(entry, notices.step()));
         }
         return answer;
+    }
+
+    /** Gateways of earlier releases could not wait for a refund's credit. */
+    static Applied.Builder refunded(EntryOrBuilder refund, Step step) {
+        return step.format() < KnownCommands.MARKET_FORMAT
+                ? Applied.newBuilder()
+                : Applied.newBuilder().setRefundVersion(refund.getStatus().getVersion());
     }
 
     Answer bookLoss(Party account, long change, Entry.Builder entry) {

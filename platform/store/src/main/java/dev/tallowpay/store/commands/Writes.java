@@ -18,6 +18,7 @@ import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.Answers;
+import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.settlement.Links;
 
 /** Decides each key once. */
@@ -93,7 +94,7 @@ public final class Writes {
             switch (write.getKindCase()) {
                 case PUT_PRODUCT, CHANGE_PRICE, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART ->
                     keys.expiring().add(owner, serial, settled.build());
-                case CHANGE_STOCK, REFER -> recent.addKey(owner, serial, settled.build());
+                case CHANGE_STOCK, REFER, REVOKE -> recent.addKey(owner, serial, settled.build());
                 default -> {} // Its entry is the record of its key.
             }
         }
@@ -116,6 +117,7 @@ public final class Writes {
             case REFER -> payments.refer(party, write.getRefer());
             case FUND -> holds.fund(party, write.getFund(), order, entry);
             case BOOK_LOSS -> payments.bookLoss(party, write.getBookLoss(), entry);
+            case REVOKE -> payments.notices().revoke(Parties.keyOf(write.getRevoke()));
             case CHANGE_STOCK -> shelves.change(owner, write.getChangeStock());
             case CHANGE_PRICE -> shelves.reprice(owner, write.getChangePrice());
             case PUT_PRODUCT -> shelves.put(owner, write.getPutProduct());

@@ -124,6 +124,10 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_7 = """
+            Write 50
+            Checkout 15
+            Notice 15
+            Applied 50 51
             Checkout 7
             Terms 1 2 3 4 5 6
             Adjustment 1 2

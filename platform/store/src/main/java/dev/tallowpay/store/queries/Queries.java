@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
@@ -16,6 +17,7 @@ import dev.tallowpay.store.api.v4.Progress;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Revocations;
 import dev.tallowpay.store.api.v4.Sequences;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.api.v4.Text;
@@ -167,7 +169,7 @@ public final class Queries {
                 findings.setEvents(events.read(party, entries, query.getEvents(), group.getFormat()));
             }
             case FIND_CREDIT -> {
-                findings.setCreditFound(parts.past.hasCredit(party, query.getFindCredit()));
+                findings.setCreditFound(hasArrived(party, owner, query.getFindCredit()));
                 if (!findings.getCreditFound() && parts.links.lostHistory()) {
                     return Answers.rejected(Rejection.Reason.HISTORY_LOST);
                 }
@@ -184,6 +186,15 @@ public final class Queries {
             default -> throw new InvalidRequest("not a query about an owner");
         }
         return Answer.newBuilder().setFindings(findings).build();
+    }
+
+    private boolean hasArrived(Party party, byte[] owner, CreditQuery credit) {
+        if (credit.getRevokedBeforeS() != 0) {
+            return parts.revoked.has(owner, credit.getRevokedBeforeS());
+        }
+        return credit.getRefundVersion() == 0
+                ? parts.past.hasCredit(party, credit)
+                : parts.past.hasRefund(party, credit.getSerial(), credit.getRefundVersion());
     }
 
     private static KeyStatus statusOf(SettledKey settled) {
@@ -224,6 +235,14 @@ public final class Queries {
                         .addAllSequences(forEachOf(
                                 query.getSequences().getOwnersList(),
                                 party -> Optional.of(sequenceOf(Parties.keyOf(party))))));
+            case REVOCATIONS ->
+                findings.setRevocations(
+                        query.getRevocations().hasAfter()
+                                ? parts.revoked.changedAfter(
+                                        query.getRevocations().getAfter())
+                                : Revocations.newBuilder()
+                                        .setLatest(parts.revoked.latest())
+                                        .setWhereabouts(holdings.describe()));
             case STANDING -> findings.setStanding(standing());
             case SHIP_AGAIN -> {
                 // It cannot stop halfway, and only an operator asks, after a loss.

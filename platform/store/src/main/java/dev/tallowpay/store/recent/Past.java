@@ -137,6 +137,18 @@ public final class Past {
         return whole;
     }
 
+    /** Sealed history keeps only an order's latest refund at hand, so there a later one stands for it. */
+    public boolean hasRefund(Party shopper, ByteString serial, long version) {
+        OrderId order = OrderId.newBuilder()
+                .setShopper(shopper.getShopper())
+                .setSerial(serial)
+                .build();
+        return withSerial(StorageKeys.owner(shopper), serial, Span.EMPTY, 0).stream()
+                        .anyMatch(item -> item.entry().getStatus().getVersion() == version)
+                || history.orders(shopper, List.of(order)).getFirst().events().stream()
+                        .anyMatch(event -> event.getEntry().getStatus().getVersion() >= version);
+    }
+
     public boolean hasCredit(Party party, CreditQuery credit) {
         Span payer = party.hasShopper() ? Span.EMPTY : Parties.idOf(StorageKeys.owner(credit.getPayer()));
         return withSerial(StorageKeys.owner(party), credit.getSerial(), payer, 0).stream()

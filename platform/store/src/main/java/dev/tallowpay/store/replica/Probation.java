@@ -137,6 +137,8 @@ final class Probation implements Service {
                 introduceLastGroup(call);
                 replica.call(call, done);
             }
+            // Without them a gateway that has just started could not even tell its callers of the doubt.
+            case REVOCATIONS -> replica.call(call, done);
             case SHIP_AGAIN, PROGRESS, OVERDUE, SUPPLY -> done.accept(NOT_YET);
             default -> {
                 if (withholdsPrices(call)) {

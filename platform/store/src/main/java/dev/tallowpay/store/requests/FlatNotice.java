@@ -6,15 +6,19 @@ import dev.tallowpay.store.api.v4.Notice;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Notice}, with its entry left as it came. */
-public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long release) {
-    public static final FlatNotice PROBE = new FlatNotice(Owner.NOBODY, 0, null, 0);
+public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long release, long revokedBeforeS) {
+    public static final FlatNotice PROBE = new FlatNotice(Owner.NOBODY, 0, null, 0, 0);
 
     public static FlatNotice of(Owner to, FlatEntry entry) {
-        return new FlatNotice(to, 0, entry, 0);
+        return new FlatNotice(to, 0, entry, 0, 0);
     }
 
     public static FlatNotice releasing(byte[] merchant, long reservation) {
-        return new FlatNotice(Owner.of(merchant), 0, null, reservation);
+        return new FlatNotice(Owner.of(merchant), 0, null, reservation, 0);
+    }
+
+    public static FlatNotice revoking(byte[] subject, long beforeS) {
+        return new FlatNotice(Owner.of(subject), 0, null, 0, beforeS);
     }
 
     public static FlatNotice parse(byte[] notice) {
@@ -26,8 +30,9 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
         in.number(Notice.PROBE_FIELD_NUMBER);
         in.number(Notice.LOG_TIME_MS_FIELD_NUMBER);
         in.number(Notice.SENT_MS_FIELD_NUMBER);
+        long revokedBeforeS = in.number(Notice.REVOKED_BEFORE_S_FIELD_NUMBER);
         in.finish();
-        FlatNotice parsed = new FlatNotice(to, epoch, entry, release);
+        FlatNotice parsed = new FlatNotice(to, epoch, entry, release, revokedBeforeS);
         InvalidRequest.unless(parsed.isProbe() || to.key().length > 0, "a notice has no owner");
         return parsed;
     }
@@ -44,7 +49,7 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
     }
 
     public boolean isProbe() {
-        return entry == null && release == 0;
+        return entry == null && release == 0 && revokedBeforeS == 0;
     }
 
     /** As it enters a stream of the outbox. It is good until the writer is used again. */
@@ -58,6 +63,7 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
                 .integer(Notice.PROBE_FIELD_NUMBER, isProbe() ? 1 : 0)
                 .integer(Notice.LOG_TIME_MS_FIELD_NUMBER, step.logTimeMs())
                 .integer(Notice.SENT_MS_FIELD_NUMBER, entry == null ? step.timeMs() : 0)
+                .integer(Notice.REVOKED_BEFORE_S_FIELD_NUMBER, revokedBeforeS)
                 .lend();
     }
 }

@@ -102,6 +102,10 @@ public final class RequestChecks {
                 checkAmount(write.getPutProduct().getPrice());
                 checkAmount(write.getPutProduct().getStock());
             }
+            case REVOKE -> {
+                checkRole(owner.hasOperator());
+                Parties.keyOf(write.getRevoke());
+            }
             case BOOK_LOSS -> {
                 checkRole(owner.hasOther());
                 checkChange(write.getBookLoss());

@@ -32,6 +32,7 @@ public final class StorageKeys {
     public static final byte[] HOLDINGS = ofShard('h', 0);
     public static final byte[] ENTRY_CHECKSUMS = ofShard('w', 0);
     public static final byte[] BARS = ofShard('b', 0);
+    public static final byte[] REVOCATIONS = ofShard('v', 0);
 
     /** The holds by the time at which they expire. It is scanned, so it has a bucket to itself. */
     public static final byte[] DUE_HOLDS = bucketOf(Placement.SLOTS, RowKind.HOLD);

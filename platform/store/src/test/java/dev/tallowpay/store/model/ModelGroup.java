@@ -150,7 +150,9 @@ public final class ModelGroup {
             return;
         }
         OwnerState owner = owner(notice.getTo());
-        if (notice.hasRelease()) {
+        if (notice.hasRevokedBeforeS()) {
+            owner.revokedBeforeS = Math.max(owner.revokedBeforeS, notice.getRevokedBeforeS());
+        } else if (notice.hasRelease()) {
             stock.release(owner, notice.getRelease());
         } else if (notice.hasEntry()) {
             Entry entry = notice.getEntry();

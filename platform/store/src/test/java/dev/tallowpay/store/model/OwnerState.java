@@ -48,6 +48,8 @@ final class OwnerState {
     final Map<Long, ReservationRecord> reservations = new TreeMap<>();
     final Map<OrderId, HoldRecord> holds = new HashMap<>();
 
+    long revokedBeforeS;
+
     private BigInteger balance;
     private long held;
     private long lastId;

@@ -50,7 +50,7 @@ final class Queries {
             case PULL -> findings.setPulled(group.streams().pull());
             case PROGRESS -> findings.setProgress(group.streams().progress(group.timeMs()));
             case OVERDUE -> findings.setOverdue(group.stock().overdue(query.getOverdue()));
-            case SUPPLY, SHIP_AGAIN, CATALOG, SEQUENCES, TAIL, STANDING, FEED, KIND_NOT_SET ->
+            case SUPPLY, REVOCATIONS, SHIP_AGAIN, CATALOG, SEQUENCES, TAIL, STANDING, FEED, KIND_NOT_SET ->
                 throw new IllegalArgumentException(query.getKindCase() + " is not modelled");
         }
         return Answer.newBuilder().setFindings(findings).build();
@@ -73,6 +73,9 @@ final class Queries {
     }
 
     private static boolean hasCredit(OwnerState owner, CreditQuery credit) {
+        if (credit.getRevokedBeforeS() != 0) {
+            return owner.revokedBeforeS >= credit.getRevokedBeforeS();
+        }
         return owner.entries.stream()
                 .anyMatch(entry -> entry.getKind() == Entry.Kind.TOP_UP
                         && entry.getCounterparty().equals(credit.getPayer())

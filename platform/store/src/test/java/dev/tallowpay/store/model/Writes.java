@@ -12,7 +12,9 @@ import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.Notice;
 import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Payout;
@@ -24,6 +26,8 @@ import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** Decides each key once, and makes the payments. */
@@ -119,6 +123,14 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
                         .build());
                 yield Answers.APPLIED;
             }
+            case REVOKE -> {
+                long beforeS = group.timeMs() / 1000 + 1;
+                group.send(Notice.newBuilder()
+                        .setTo(write.getRevoke())
+                        .setRevokedBeforeS(beforeS)
+                        .build());
+                yield Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS));
+            }
             case CHANGE_STOCK -> stock.change(owner, write.getChangeStock());
             case CHANGE_PRICE -> stock.reprice(owner, write.getChangePrice());
             case PUT_PRODUCT -> stock.put(owner, write.getPutProduct());
@@ -158,6 +170,14 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         if (checkout.getClearCart() && answer.getDecision().hasApplied()) {
             shopper.cart.clear();
         }
+        if (checkout.getClearBought() && answer.getDecision().hasApplied()) {
+            Map<String, Integer> lines = shopper.cart.getOrDefault(checkout.getMerchant(), new HashMap<>());
+            for (OrderLine bought : checkout.getLinesList()) {
+                lines.computeIfPresent(
+                        bought.getSku(),
+                        (_, units) -> units > bought.getQuantity() ? units - bought.getQuantity() : null);
+            }
+        }
         return answer;
     }
 
@@ -194,7 +214,10 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
                         .setVersion(status.getVersion() + 1)
                         .setRefunded(refunded)
                         .setFeeRefunded(feeRefunded));
-        return pay(merchant, shopper(order.getShopper()), refund.getAmount() - fee, entry);
+        Answer answer = pay(merchant, shopper(order.getShopper()), refund.getAmount() - fee, entry);
+        return answer.getDecision().hasApplied() && group.format() >= KnownCommands.MARKET_FORMAT
+                ? Answers.applied(Applied.newBuilder().setRefundVersion(status.getVersion() + 1))
+                : answer;
     }
 
     private Answer pay(OwnerState payer, Party payee, long amount, Entry.Builder entry) {

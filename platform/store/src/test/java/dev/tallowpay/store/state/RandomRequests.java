@@ -117,6 +117,10 @@ final class RandomRequests {
             case 8, 9, 10, 11 -> afterSale();
             case 12 -> written.isEmpty() ? tick() : any(written);
             case 13 -> tick();
+            case 16 ->
+                offers && random.nextInt(3) == 0
+                        ? keyed(OPERATOR, Write.newBuilder().setRevoke(party(any(OWNERS))))
+                        : confinedTo(any(OWNERS));
             case 15 -> offers ? funding() : confinedTo(any(OWNERS));
             case 14 ->
                 random.nextBoolean()
@@ -220,6 +224,7 @@ final class RandomRequests {
         for (int lines = random.nextInt(1, 3); lines > 0; lines--) {
             checkout.addLines(line(any(SKUS), random.nextInt(1, 3), random.nextInt(1, 100)));
         }
+        checkout.setClearBought(offers && random.nextInt(4) == 0);
         if (offers && random.nextInt(3) > 0) {
             checkout.setTerms(termsFor(RequestChecks.totalOf(checkout.build())));
         }

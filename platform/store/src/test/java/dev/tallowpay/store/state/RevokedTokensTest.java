@@ -1,0 +1,98 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.about;
+import static dev.tallowpay.store.state.Build.party;
+import static dev.tallowpay.store.state.Build.query;
+import static dev.tallowpay.store.state.Build.seal;
+import static dev.tallowpay.store.state.Build.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.RevocationLists;
+import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.CreditQuery;
+import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.RevocationList;
+import dev.tallowpay.store.api.v4.Revocations;
+import dev.tallowpay.store.api.v4.RevocationsQuery;
+import dev.tallowpay.store.api.v4.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevokedTokensTest {
+    private static final String ANN = "shopper:ann";
+
+    @Test
+    void aRevocationAndItsKeyOutliveASealAndARestart(@TempDir Path dir) throws IOException {
+        try (Replica shard = new Replica(dir, 0, 1)) {
+            long beforeS = shard.ask(revoke("operator:o", ANN))
+                    .getDecision()
+                    .getApplied()
+                    .getRevokedBeforeS();
+            Revocations first = changedAfter(shard, 0);
+            shard.ask(seal());
+            shard.reopen();
+
+            Answer replay = shard.ask(revoke("operator:o", ANN));
+            assertThat(replay.getDecision().getReplayed()).isTrue();
+            assertThat(replay.getDecision().getApplied().getRevokedBeforeS()).isEqualTo(beforeS);
+            assertThat(changedAfter(shard, 0)).isEqualTo(first);
+            assertThat(first.getListsMap()).containsEntry(Placement.slotOf(ANN), RevocationLists.of(ANN, beforeS));
+            assertThat(changedAfter(shard, first.getThrough()).getListsMap()).isEmpty();
+            assertThat(hasArrived(shard, beforeS)).isTrue();
+            assertThat(hasArrived(shard, beforeS + 1)).isFalse();
+        }
+    }
+
+    @Test
+    void onlyAnOperatorRevokesAndOnlyAParty(@TempDir Path dir) throws IOException {
+        try (Replica shard = new Replica(dir, 0, 1)) {
+            assertThat(shard.ask(revoke("merchant:m", ANN)).hasInvalid()).isTrue();
+            assertThat(shard.ask(revoke("operator:o", "shopper:")).hasInvalid()).isTrue();
+            assertThat(changedAfter(shard, 0).getLatest()).isZero();
+        }
+    }
+
+    @Test
+    void aFullListStaysFullAndGivesNoTokenBackInWhateverOrderItIsMade() {
+        int count = 3 * RevocationLists.MOST_SUBJECTS;
+        List<RevocationList> each = new ArrayList<>(IntStream.rangeClosed(1, count)
+                .mapToObj(time -> RevocationLists.of("shopper:" + time, time))
+                .toList());
+        RevocationList inOrder = each.stream().reduce(RevocationLists::merge).orElseThrow();
+        Collections.shuffle(each, new Random(1));
+
+        assertThat(each.stream().reduce(RevocationLists::merge)).contains(inOrder);
+        assertThat(inOrder.getSubjectsCount()).isEqualTo(RevocationLists.MOST_SUBJECTS);
+        int dropped = count - RevocationLists.MOST_SUBJECTS;
+        assertThat(IntStream.rangeClosed(1, count))
+                .allMatch(
+                        time -> RevocationLists.revokedBeforeS(inOrder, "shopper:" + time) == Math.max(time, dropped));
+    }
+
+    private static Request revoke(String caller, String subject) {
+        return write(caller, "k", Write.newBuilder().setRevoke(party(subject)));
+    }
+
+    private static Revocations changedAfter(Replica shard, long number) {
+        return shard.readFromMemory(query(Query.newBuilder()
+                        .setRevocations(RevocationsQuery.newBuilder().setAfter(number))))
+                .answer()
+                .getFindings()
+                .getRevocations();
+    }
+
+    private static boolean hasArrived(Replica shard, long beforeS) {
+        return shard.ask(query(about(ANN).setFindCredit(CreditQuery.newBuilder().setRevokedBeforeS(beforeS))))
+                .getFindings()
+                .getCreditFound();
+    }
+}

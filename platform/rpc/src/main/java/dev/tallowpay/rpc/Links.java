@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links that this node has needed so far, and the one timer that looks after them. It runs only while some
@@ -31,6 +33,7 @@ final class Links {
     private final ClockCheck clockCheck;
     private final Map<Peer, Link> byPeer = new HashMap<>();
     private final List<Link> watched = new ArrayList<>();
+    private @Nullable Future<?> timer;
     private long tickedAt;
     private long liveCalls;
 
@@ -107,7 +110,22 @@ final class Links {
     }
 
     void rollCall() {
-        byPeer.values().forEach(Link::watch);
+        for (Link link : List.copyOf(byPeer.values())) {
+            link.watch();
+            link.tick(loop.nanos(), 0);
+        }
+        settle();
+    }
+
+    /** Calls the timer off if no link waits for anything. A lone call then costs no wake-up after its reply. */
+    private void settle() {
+        while (!watched.isEmpty() && watched.getLast().rest()) {
+            watched.removeLast();
+        }
+        if (watched.isEmpty() && timer != null) {
+            timer.cancel(false);
+            timer = null;
+        }
     }
 
     private void watch(Link link) {
@@ -119,7 +137,7 @@ final class Links {
 
     private void scheduleTick() {
         tickedAt = loop.nanos();
-        loop.after(TICK, this::tick);
+        timer = loop.schedule(TICK, this::tick);
     }
 
     private void tick() {
@@ -139,7 +157,16 @@ final class Links {
         return dialer.dial(
                 link.peer().address(),
                 channel -> new Outgoing(
-                        loop, channel, handshake, settings.self(), link, observer, maps, recollections, clockCheck),
+                        loop,
+                        channel,
+                        handshake,
+                        settings.self(),
+                        link,
+                        observer,
+                        maps,
+                        recollections,
+                        clockCheck,
+                        this::settle),
                 link::closed);
     }
 }

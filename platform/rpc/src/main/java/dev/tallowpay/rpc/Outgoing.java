@@ -25,6 +25,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
     private final MapExchange maps;
     private final Recollections recollections;
     private final @Nullable ClockCheck clockCheck;
+    private final Runnable settled;
     private final boolean onLoopback;
     private final Heartbeat heartbeat;
     private final SlowStart slowStart;
@@ -35,6 +36,7 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
     private long nextExpiry;
     private long pingedAheadAt;
 
+    /** @param settled runs after a frame that leaves it waiting for nothing */
     Outgoing(
             TurnLoop loop,
             Channel channel,
@@ -44,8 +46,10 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
             WorkObserver observer,
             MapExchange maps,
             Recollections recollections,
-            ClockCheck clockCheck) {
+            ClockCheck clockCheck,
+            Runnable settled) {
         super(loop, channel);
+        this.settled = settled;
         this.recollections = recollections;
         this.clockCheck = self.sharesMachineWith(link.peer()) ? null : clockCheck;
         this.pingedAheadAt = loop.nanos();
@@ -191,6 +195,9 @@ final class Outgoing extends Connection implements ClockCheck.Witness {
             case Frame.Reached reached when trusted() -> recollections.keep(link.peer(), reached.landmark());
             case Frame.AboutMap news when trusted() -> maps.received(this, news);
             default -> reject("unexpected frame");
+        }
+        if (!waiting()) {
+            settled.run();
         }
     }
 

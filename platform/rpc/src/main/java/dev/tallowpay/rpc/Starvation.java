@@ -24,7 +24,11 @@ public final class Starvation {
 
     /** Takes one sample, and then runs the task. */
     public void sample(Runnable then) {
-        long interval = meanIntervalNanos / 2 + ThreadLocalRandom.current().nextLong(meanIntervalNanos);
+        sampleAfter(meanIntervalNanos / 2 + ThreadLocalRandom.current().nextLong(meanIntervalNanos), then);
+    }
+
+    /** The same, after so many nanoseconds. */
+    public void sampleAfter(long interval, Runnable then) {
         long due = loop.nanos() + interval;
         long cpuBefore = threads.getCurrentThreadCpuTime();
         loop.after(Duration.ofNanos(interval), () -> {

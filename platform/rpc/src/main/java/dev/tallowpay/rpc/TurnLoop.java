@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -140,7 +141,12 @@ final class TurnLoop implements Loop {
 
     @Override
     public void after(Duration delay, Runnable task) {
-        netty.schedule(() -> runOrReport(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = schedule(delay, task);
+    }
+
+    /** Like {@link #after}, for a task that may be called off. */
+    Future<?> schedule(Duration delay, Runnable task) {
+        return netty.schedule(() -> runOrReport(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override

@@ -124,7 +124,8 @@ class RestingLinkTest {
                 WorkObserver.NONE,
                 new MapExchange(loop),
                 new Recollections(),
-                new ClockCheck(loop, List::of)));
+                new ClockCheck(loop, List::of),
+                () -> {}));
         return dialled.getLast();
     }
 

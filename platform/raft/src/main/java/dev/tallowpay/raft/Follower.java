@@ -20,6 +20,7 @@ final class Follower {
     private long readRound;
     private long pipeline;
     private boolean replyDue;
+    private long restUntil;
 
     Follower(Member member, Rejoin rejoin, int leader) {
         this.member = member;
@@ -36,7 +37,13 @@ final class Follower {
         return leaderCommit;
     }
 
+    /** For how long it may do without a tick. */
+    long restMillis() {
+        return restUntil - member.clock().millis();
+    }
+
     void onAppend(Append append) {
+        restUntil = append.getRests() ? member.clock().millis() + Rest.FOLLOWER_MILLIS : 0;
         member.absence().note(append.getAbsentVoter(), append.getAbsentMillis());
         readRound = Math.max(readRound, append.getReadRound());
         leaderCommit = Math.max(leaderCommit, append.getCommit());

@@ -39,6 +39,10 @@ final class FollowerProgress {
     private long echoedRound;
 
     private long heardAt;
+
+    /** Whether a rest may have held up the heartbeat after its last reply. */
+    private boolean rested;
+
     private long absentEarlierMillis;
     private long keptUpAt;
     private boolean eligible;
@@ -91,7 +95,12 @@ final class FollowerProgress {
 
     /** Whether the follower could take over without first catching up beyond {@code index}. */
     boolean couldLead(long index) {
-        return eligible && !probing && match >= index && silentMillis() <= RESPONSIVE_MILLIS;
+        long responsiveMillis = RESPONSIVE_MILLIS + (rested ? Rest.LEADER_MILLIS - Raft.TICK.toMillis() : 0);
+        return eligible && !probing && match >= index && silentMillis() <= responsiveMillis;
+    }
+
+    boolean isAtEaseWith(long last) {
+        return couldLead(last) && silentMillis() <= Rest.ANSWERED_MILLIS;
     }
 
     /** Whether its disk has a log that counts, also after a restart. */
@@ -109,6 +118,7 @@ final class FollowerProgress {
     void onReply(AppendReply reply) {
         heardAt = member.clock().millis();
         absentEarlierMillis = 0;
+        rested = member.clock().rests();
         eligible = reply.getEligible();
         delayMicros = reply.getDelayMicros();
         echoedRound = Math.max(echoedRound, reply.getReadRound());
@@ -196,6 +206,7 @@ final class FollowerProgress {
                 .setCommit(log.commit())
                 .setReadRound(readRound)
                 .setPipeline(pipeline)
+                .setRests(member.clock().rests())
                 .setAbsentVoter(member.absence().voter())
                 .setAbsentMillis(member.absence().millisOf(member.absence().voter()))
                 .setOldest(previous.index() == log.base().index());

@@ -81,6 +81,15 @@ final class Leader {
         return followers.reach(log.membership().quorum(), true, feed -> feed.silentMillis() < QUORUM_TIMEOUT_MILLIS);
     }
 
+    /** Whether all have everything and answer, and no handover is in sight. */
+    boolean mayRest() {
+        long last = log.last().index();
+        return serving()
+                && log.commit() == last
+                && succession.isRemote()
+                && followers.all().stream().allMatch(feed -> feed.isAtEaseWith(last));
+    }
+
     /** The lowest match among the followers that are answering and storing, and that the log can still serve. */
     long neededAfter() {
         long index = log.commit();

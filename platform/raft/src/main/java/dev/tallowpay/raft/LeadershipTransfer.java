@@ -68,6 +68,12 @@ final class LeadershipTransfer {
         return heir != null;
     }
 
+    /** Whether this leader is not even half as slow as it must be to hand over. */
+    boolean isRemote() {
+        return member.delayMicros() < SLOW_MARGIN_MICROS / 2
+                && member.host().delayNanos() / 1_000 < STARVED_MARGIN_MICROS / 2;
+    }
+
     /** Hands over to the fittest follower, if there is one. */
     void retire() {
         if (heir == null) {

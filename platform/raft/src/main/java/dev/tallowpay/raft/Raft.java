@@ -99,9 +99,38 @@ public final class Raft {
         }
     }
 
+    /**
+     * A host that has little to do may call this after a tick, before the flush. It returns the time until the next
+     * tick, or zero if the group needs them at the usual rate. They are needed again as soon as {@link #rests} is false.
+     */
+    public Duration rest() {
+        long millis = 0;
+        if (leader != null && leader.mayRest()) {
+            millis = Rest.LEADER_MILLIS;
+        } else if (follower != null && rejoin.caughtUp()) {
+            millis = follower.restMillis();
+        }
+        if (millis < 2 * TICK.toMillis()) {
+            return Duration.ZERO;
+        }
+        Duration rest = Duration.ofMillis(millis).minusNanos(random.nextLong(Rest.JITTER_MILLIS * 1_000_000));
+        member.clock().rest(rest.toNanos());
+        return rest;
+    }
+
+    public boolean rests() {
+        return member.clock().rests();
+    }
+
+    /** Ends a rest. The followers of a leader hear of that with its next message. */
+    public void stir() {
+        member.clock().stir();
+    }
+
     public void receive(int from, Message message) {
         member.absence().heard(from);
         if (message.hasInquiry()) {
+            stir();
             enterTerm(message.getInquiry().getBarrierTerm());
             rejoin.onInquiry(from, message.getInquiry(), leader != null);
         } else if (message.hasReport()) {
@@ -113,6 +142,7 @@ public final class Raft {
 
     private void enterTerm(long term) {
         if (term > log.term()) {
+            stir();
             leader = null;
             follower = null;
             election.enter(term);
@@ -129,6 +159,9 @@ public final class Raft {
     }
 
     private void dispatch(int from, Message message) {
+        if (!message.getAppend().getRests() && !message.getAppendReply().getAccepted()) {
+            stir();
+        }
         switch (message.getKindCase()) {
             case APPEND -> follow(from, message.getAppend());
             case APPEND_REPLY -> {
@@ -244,6 +277,7 @@ public final class Raft {
 
     /** Hands leadership to a follower, if this replica leads and one is fit. It may fail, and be repeated. */
     public void retire() {
+        stir();
         if (leader != null) {
             leader.succession().retire();
         }
@@ -255,6 +289,7 @@ public final class Raft {
      * be told, newcomers too.
      */
     public void declareLost(Set<Integer> replicas) {
+        stir();
         member.loss().declare(Set.copyOf(replicas)::contains);
         rejoin.reconsider();
     }

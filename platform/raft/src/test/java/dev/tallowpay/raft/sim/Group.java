@@ -29,6 +29,8 @@ final class Group {
     private double pausesInAppend;
     private boolean hideAncestry;
     private long snapshots;
+    private long ticks;
+    private boolean mayRest;
     private Consumer<Letter> eavesdropper = _ -> {};
 
     /** Each process's clock runs fast or slow by up to {@code clockSkew}, a fraction. */
@@ -146,6 +148,23 @@ final class Group {
 
     void setPausesInAppend(double probability) {
         pausesInAppend = probability;
+    }
+
+    /** The hosts then offer their cores a rest at every tick, however busy they are. */
+    void allowRest() {
+        mayRest = true;
+    }
+
+    boolean mayRest() {
+        return mayRest;
+    }
+
+    void countTick() {
+        ticks++;
+    }
+
+    long ticks() {
+        return ticks;
     }
 
     void countSnapshot() {

@@ -8,6 +8,7 @@ import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +33,8 @@ final class Server implements Host {
     private boolean turnEnding;
     private boolean fetching;
     private boolean rejoined;
+    private boolean rested;
+    private long timers;
 
     Server(Group group, Machine machine, RaftConfig config, String name, SimLog log, AppState state, Lineage lineage) {
         this.group = group;
@@ -68,11 +71,29 @@ final class Server implements Host {
     }
 
     private void tickLater() {
-        later((long) (Raft.TICK.toNanos() * world.random().nextDouble(0.5, 1.5) / clockRate), () -> {
-            raft.tick();
-            check();
-            tickLater();
+        tickAfter(Raft.TICK.toNanos() * world.random().nextDouble(0.5, 1.5));
+    }
+
+    private void tickAfter(double nanos) {
+        long timer = ++timers;
+        later((long) (nanos / clockRate), () -> {
+            if (timer == timers) {
+                tick();
+            }
         });
+    }
+
+    private void tick() {
+        raft.tick();
+        check();
+        group.countTick();
+        Duration rest = group.mayRest() ? raft.rest() : Duration.ZERO;
+        rested = rest.isPositive();
+        if (rested) {
+            tickAfter((double) rest.toNanos());
+        } else {
+            tickLater();
+        }
     }
 
     /** Makes the state durable and drops the log behind it, eagerly enough that snapshots are common. */
@@ -108,6 +129,10 @@ final class Server implements Host {
         long commit = raft.commitIndex();
         raft.flush();
         obligations.flushed(commit);
+        if (rested && !raft.rests()) {
+            rested = false;
+            tickLater();
+        }
         check();
         Judge.require(
                 machine.foreign() || !raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),

@@ -202,7 +202,7 @@ class SimulationTest {
         return new Group(seed, seed % 2 == 0 ? 0 : 0.3, Layout.SHARD);
     }
 
-    private static Run run(long seed, Group group, Nemesis nemesis) {
+    static Run run(long seed, Group group, Nemesis nemesis) {
         Judge judge = group.judge();
         String failure = "";
         try {

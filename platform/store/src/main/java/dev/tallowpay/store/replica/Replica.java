@@ -28,13 +28,18 @@ import java.util.function.Consumer;
  * is committed to the state machine and answers the callers.
  */
 public final class Replica implements Role {
+    private static final int UPKEEP_TICKS = 2;
+    private static final int UPKEEP_TICKS_AT_REST = 20;
+
     private final Node node;
     private final Loop loop;
     private final Turns turns;
     private final ReplicaParts parts;
     private final Closing closing;
+    private final Lull lull;
 
-    private long ticks;
+    private int ticksSinceUpkeep;
+    private long appliedAtUpkeep;
     private boolean ticked;
 
     private Replica(
@@ -52,6 +57,7 @@ public final class Replica implements Role {
         turns = new Turns(loop, this::advance);
         parts = new ReplicaParts(node, group, folder, settings, state, archive, segmentBytes, electionClock, turns);
         closing = new Closing(parts, turns, loop, electionClock);
+        lull = new Lull(parts);
     }
 
     /**
@@ -96,11 +102,12 @@ public final class Replica implements Role {
         parts.cold.onWithoutArchive(parts.probation.keptOut()::noteOwnerOf);
         parts.archiver.start();
         parts.backup.start();
-        parts.ticker.start(() -> turns.handle(this::tick));
+        parts.ticker.start(ticks -> turns.handle(() -> tick(ticks)));
     }
 
     /** Operators' commands and the replica's own do not come this way, so a state in dispute can still be backed up. */
     private void serve(Call call, Consumer<Reply> done) {
+        lull.called(call);
         if (parts.comparison.disputed()) {
             done.accept(new Reply.Refused(Cause.UNAVAILABLE));
         } else {
@@ -153,9 +160,11 @@ public final class Replica implements Role {
         parts.announcer.announce(
                 closing.hasBegun() ? Standing.DRAINING : parts.intake.open() ? Standing.SERVING : Standing.STANDBY);
         closing.advance();
+        lull.endIfStirred();
     }
 
-    private void tick() {
+    /** @param ticks how many usual ones this stands for */
+    private void tick(int ticks) {
         ticked = true;
         parts.callers.tick();
         if (parts.callers.heard()) {
@@ -164,10 +173,13 @@ public final class Replica implements Role {
         parts.repair.tick(loop.nanos());
         parts.snapshots.tidy(parts.raft);
         parts.snapshots.offerSources(parts.peers);
-        parts.ages.tick();
-        parts.comparison.tick();
-        parts.reachability.tick();
-        parts.cold.tick();
+        for (int tick = 0; tick < ticks; tick++) {
+            parts.ages.tick();
+            parts.comparison.tick();
+            parts.reachability.tick();
+            parts.cold.tick();
+            parts.diskWait.tick(parts.intake.open() ? parts.applier.worker() : null);
+        }
         parts.probation.tick();
         parts.archiving.setLeads(parts.intake.open());
         parts.shipped.checkLead();
@@ -176,8 +188,17 @@ public final class Replica implements Role {
         } else if (!parts.intake.open()) {
             parts.tickCommands.rest();
         }
-        parts.diskWait.tick(parts.intake.open() ? parts.applier.worker() : null);
-        if (++ticks % 2 == 0) {
+        lull.restIfQuiet();
+        upkeepIfDue(ticks);
+    }
+
+    private void upkeepIfDue(int ticks) {
+        long applied = parts.applier.progress().applied().index();
+        ticksSinceUpkeep += ticks;
+        if (ticksSinceUpkeep
+                >= (parts.raft.rests() && applied == appliedAtUpkeep ? UPKEEP_TICKS_AT_REST : UPKEEP_TICKS)) {
+            ticksSinceUpkeep = 0;
+            appliedAtUpkeep = applied;
             parts.applier.upkeep();
             if (parts.labels.upToDate()) {
                 parts.retention.compact();

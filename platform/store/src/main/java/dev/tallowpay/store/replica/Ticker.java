@@ -3,6 +3,8 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Starvation;
+import java.time.Duration;
+import java.util.function.IntConsumer;
 
 /** Ticks, and learns from its own lateness how starved of CPU the process is. */
 final class Ticker {
@@ -11,15 +13,58 @@ final class Ticker {
 
     private final Starvation starvation;
 
+    private IntConsumer tick = _ -> {};
+    private Duration rest = Duration.ZERO;
+
+    /** The part of the rests so far that no tick has stood for. */
+    private long restedNanos;
+
+    private long timers;
+
     Ticker(Loop loop) {
         starvation = new Starvation(loop, Raft.TICK);
     }
 
-    void start(Runnable tick) {
-        starvation.sample(() -> {
-            start(tick);
-            tick.run();
-        });
+    /** Each tick is told how many usual ones it stands for. */
+    void start(IntConsumer each) {
+        tick = each;
+        setTimer();
+    }
+
+    /** Call during a tick. The next comes after this time, or at the usual one if it is zero. */
+    void restFor(Duration time) {
+        rest = time;
+    }
+
+    /** Ends a rest, if there is one. */
+    void stir() {
+        if (rest.isPositive()) {
+            rest = Duration.ZERO;
+            setTimer();
+        }
+    }
+
+    private void setTimer() {
+        long timer = ++timers;
+        Runnable due = () -> {
+            if (timer == timers) {
+                runTick();
+            }
+        };
+        if (rest.isPositive()) {
+            starvation.sampleAfter(rest.toNanos(), due);
+        } else {
+            starvation.sample(due);
+        }
+    }
+
+    private void runTick() {
+        restedNanos += rest.toNanos();
+        int ticks = (int) (restedNanos / Raft.TICK.toNanos());
+        restedNanos %= Raft.TICK.toNanos();
+        rest = Duration.ZERO;
+        tick.accept(Math.max(1, ticks));
+        setTimer();
     }
 
     /** About how much starvation would add to a write if this replica led. */

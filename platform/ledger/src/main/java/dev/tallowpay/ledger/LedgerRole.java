@@ -58,6 +58,7 @@ public final class LedgerRole implements Role {
     }
 
     private void handle(Exchange exchange) {
+        settlement.stir();
         Request.OperationCase operation = exchange.view().operationCase();
         switch (operation) {
             case PRICED_CHECKOUT -> checkouts.checkOut(exchange);

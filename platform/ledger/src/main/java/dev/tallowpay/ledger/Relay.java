@@ -38,6 +38,7 @@ final class Relay {
     private final int source;
     private final Mover mover;
     private final Counter delivered;
+    private final Runnable stirred;
 
     /** Destinations with a parcel on its way. Pulls leave them out, so a stalled one holds up no other. */
     private final BitSet delivering = new BitSet();
@@ -57,7 +58,9 @@ final class Relay {
     private long lagMillis;
     private long backlog;
 
-    Relay(Loop loop, Background store, Courier courier, int source, Counter delivered) {
+    /** @param stirred runs after each pull that fails, or finds anything to do */
+    Relay(Loop loop, Background store, Courier courier, int source, Counter delivered, Runnable stirred) {
+        this.stirred = stirred;
         this.loop = loop;
         this.store = store;
         this.courier = courier;
@@ -105,6 +108,7 @@ final class Relay {
         failing.stream().forEach(pull::addFailingDestinations);
         store.query(source, Query.newBuilder().setPull(pull), findings -> pulled(findings.getPulled()), _ -> {
             sizes.clear();
+            stirred.run();
             pullEnded();
         });
     }
@@ -116,6 +120,9 @@ final class Relay {
 
     private void pulled(Pulled pulled) {
         firstInLine = !pulled.getOutranked();
+        if (!pulled.toBuilder().clearOutranked().build().equals(Pulled.getDefaultInstance())) {
+            stirred.run();
+        }
         lagMillis = 0;
         backlog = 0;
         Map<Integer, Long> waiting = new HashMap<>();

@@ -52,7 +52,8 @@ final class ReservationSweep {
     }
 
     static void start(Background store, Routing routing, Settlement settlement) {
-        store.node().loop().every(PERIOD, new ReservationSweep(store, routing, settlement)::sweep);
+        Runnable sweep = new ReservationSweep(store, routing, settlement)::sweep;
+        store.node().loop().every(PERIOD, () -> settlement.share(sweep));
     }
 
     private void sweep() {

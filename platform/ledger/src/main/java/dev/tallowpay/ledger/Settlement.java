@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how often this ledger looks into each shard's outbox. For each shard the ledgers stand in a
@@ -23,6 +24,8 @@ import java.util.function.IntFunction;
  *
  * <p>A ledger that is near the front of no line is a spare. It looks only into its home shard, so it needs three links
  * and sleeps between looks, until it finds nobody ahead of it there. So any one survivor keeps money moving.
+ *
+ * <p>While nothing moves, the first three look twice a second, all on one beat, so that the shard confirms its leader once for all.
  */
 final class Settlement {
     private static final Duration TICK = Duration.ofMillis(100);
@@ -33,8 +36,16 @@ final class Settlement {
     /** The ledgers whose home it is together look into an outbox about once in this many ticks. */
     private static final int SWEEP_TICKS = 5;
 
+    private static final Duration BEAT = TICK.multipliedBy(SWEEP_TICKS);
+
     /** A spare can be first for a moment, after an election or a pause of all ledgers. */
     private static final int TICKS_TO_CALL_IN = 10;
+
+    /** For a ledger that has had no call, and has found nothing. It then looks once in {@link #SWEEP_TICKS}. */
+    private static final int TICKS_TO_LULL = 20;
+
+    /** After a lull a credit is older when it is first seen, so the backups look in every tick of this many. */
+    private static final int EAGER_TICKS = 10;
 
     private record Duty(Relay relay, int rank, int usualTicks, int phase) {
         long ticksUntilDue(long tick) {
@@ -65,6 +76,11 @@ final class Settlement {
     private int ledgers;
     private long ticks;
     private long ticksWatching;
+    private long quietTicks;
+    private long eagerUntil;
+    private long timers;
+    private boolean lull;
+    private @Nullable Runnable withNextLook;
     private boolean ticking;
     private boolean stopped;
 
@@ -84,7 +100,7 @@ final class Settlement {
 
         loop = node.loop();
         Courier courier = new Courier(loop, store, heapBytes);
-        newRelay = shard -> new Relay(loop, store, courier, shard, delivered);
+        newRelay = shard -> new Relay(loop, store, courier, shard, delivered, this::stir);
         newUrgentRelay = stream -> new UrgentRelay(store, courier, stream.source(), stream.destination(), delivered);
         assign(node.roster(), node.self().index());
         node.onRoster(roster -> assign(roster, node.self().index()));
@@ -98,6 +114,7 @@ final class Settlement {
         }
         shards = roster.groups();
         ledgers = roster.tier(Tier.LEDGER).size();
+        stir();
         // With one shard every credit is made at once, and there is no outbox.
         List<Integer> sources = shards.size() == 1 ? List.of() : shards;
         int count = sources.size();
@@ -140,6 +157,25 @@ final class Settlement {
         }
     }
 
+    /** Says that credits may be on their way. */
+    void stir() {
+        quietTicks = 0;
+        if (lull) {
+            lull = false;
+            eagerUntil = ticks + EAGER_TICKS;
+            rest(1);
+        }
+    }
+
+    /** Runs a read of the shards at once; or, in a lull, beside the next pulls, in place of any that still waits. */
+    void share(Runnable read) {
+        if (lull) {
+            withNextLook = read;
+        } else {
+            read.run();
+        }
+    }
+
     /** Whether nobody ahead of this ledger looks after the shard. With a single shard there is no line. */
     boolean isFirstFor(int shard) {
         Relay relay = relays.get(shard);
@@ -175,7 +211,31 @@ final class Settlement {
 
     private void rest(long length) {
         ticks += length;
-        loop.after(TICK.multipliedBy(length), this::tick);
+        loop.after(TICK.multipliedBy(length), nextTick());
+    }
+
+    private void restUntilNearestBeat(long length) {
+        ticks += length;
+        long beat = BEAT.toNanos();
+        long due = Math.floorDiv(loop.nanos() + TICK.toNanos() * length + beat / 2, beat) * beat;
+        loop.after(Duration.ofNanos(Math.max(TICK.toNanos(), due - loop.nanos())), nextTick());
+    }
+
+    /** The slower duties all fall on such ticks. */
+    private void restUntilBeat() {
+        lull = true;
+        ticks += SWEEP_TICKS - ticks % SWEEP_TICKS;
+        loop.atNextBeat(BEAT, 0, nextTick());
+    }
+
+    /** It takes the place of any that is pending. */
+    private Runnable nextTick() {
+        long timer = ++timers;
+        return () -> {
+            if (timer == timers) {
+                tick();
+            }
+        };
     }
 
     private void tick() {
@@ -183,10 +243,20 @@ final class Settlement {
             return;
         }
         ticksWatching = duties.stream().anyMatch(Duty::watcher) ? ticksWatching + 1 : 0;
+        boolean wasLull = lull;
+        lull = false;
+        quietTicks++;
+        if (withNextLook != null) {
+            withNextLook.run();
+            withNextLook = null;
+        }
         for (int place = 0; place < duties.size(); place++) {
             Duty duty = duties.get(place);
             boolean concerned = place == home || duty.watcher() || ticksWatching > TICKS_TO_CALL_IN;
-            if (ticksWatching == TICKS_TO_CALL_IN || (concerned && duty.ticksUntilDue(ticks) == 0)) {
+            boolean eager = ticks <= eagerUntil && !duty.relay().firstInLine();
+            if (ticksWatching == TICKS_TO_CALL_IN
+                    || ((wasLull || eager) && duty.watcher())
+                    || (concerned && duty.ticksUntilDue(ticks) == 0)) {
                 duty.relay().pull();
             }
         }
@@ -196,7 +266,15 @@ final class Settlement {
             ticking = false;
             return;
         }
+        if (ticksWatching > TICKS_TO_CALL_IN && quietTicks > TICKS_TO_LULL) {
+            restUntilBeat();
+            return;
+        }
         Duty atHome = duties.get(home);
-        rest(ticksWatching > 0 || atHome.relay().pulling() ? 1 : 1 + atHome.ticksUntilDue(ticks + 1));
+        if (ticksWatching > 0 || atHome.relay().pulling()) {
+            rest(1);
+        } else {
+            restUntilNearestBeat(1 + atHome.ticksUntilDue(ticks + 1));
+        }
     }
 }

@@ -57,7 +57,7 @@ final class Catalog {
     private void startPolling() {
         if (!polling) {
             polling = true;
-            loop.every(PriceFeed.PERIOD, this::poll);
+            loop.atEveryBeat(PriceFeed.PERIOD, 0, this::poll);
         }
     }
 
@@ -175,11 +175,20 @@ final class Catalog {
                 .orElseThrow();
     }
 
-    /** All shards in one turn, so that polling wakes this node once. */
+    /**
+     * All shards in one turn, so that polling wakes this node once. All nodes of a machine poll on the same beats, so that a shard
+     * confirms its leader once for them all.
+     */
     private void poll() {
         held.set((double) pricesHeld());
         ageSeconds.set(oldestCopy().toMillis() / 1e3);
-        shelves.values().forEach(shelf -> shelf.feed().pollIfDue());
+        boolean all = Math.floorDiv(loop.nanos(), PriceFeed.PERIOD.toNanos()) % PriceFeed.IDLE_PERIODS == 0;
+        for (Shelf shelf : shelves.values()) {
+            if (all) {
+                shelf.feed().wanted();
+            }
+            shelf.feed().pollIfDue();
+        }
     }
 
     private static int slotOf(BasketView basket) {

@@ -17,6 +17,9 @@ final class PriceFeed {
     /** A copy that nobody has asked since the last poll is only kept young enough to ride out an outage. */
     private static final Duration IDLE_AGE = Duration.ofSeconds(5);
 
+    /** Such copies are all polled in one period of this many, which is just within that age. */
+    static final int IDLE_PERIODS = (int) IDLE_AGE.dividedBy(PERIOD);
+
     /** A shard that has left a read unanswered for this long is not worth waiting for. */
     static final Duration SILENCE = Duration.ofMillis(200);
 

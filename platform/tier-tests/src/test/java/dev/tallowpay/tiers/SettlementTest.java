@@ -179,6 +179,41 @@ class SettlementTest {
     }
 
     @Test
+    void anIdleShardIsAskedOnlyOnTwoBeatsASecond() throws IOException {
+        try (World world = new World(1, 1, 12, 2)) {
+            world.time.pass(Duration.ofSeconds(10));
+            Set<Long> tenths = new HashSet<>();
+            world.onServed = (call, _) -> tenths.add(world.time.nanos() / 100_000_000);
+            int pulls = world.served(Query.KindCase.PULL);
+
+            world.time.pass(Duration.ofSeconds(30));
+
+            assertThat(tenths).hasSize(2 * 30);
+            assertThat(world.served(Query.KindCase.PULL) - pulls)
+                    .as("of two shards")
+                    .isLessThanOrEqualTo(2 * 30 * 8);
+        }
+    }
+
+    @Property(tries = 30, seed = "4", shrinking = ShrinkingMode.OFF)
+    void aCreditAfterALullTakesLessThanASecondThoughItsLedgerDiesWithIt(@ForAll long seed) throws IOException {
+        try (World world = new World(seed, 1, 12, 2)) {
+            world.time.pass(Duration.ofMillis(5_000 + world.random.nextInt(1_000)));
+            String shopper = world.subjectOn(1, "shopper:s");
+            world.ask(Calls.topUp(world.subjectOn(0, "operator:o"), "k", shopper, 5));
+            world.onServed = (call, request) -> {
+                if (request.getQuery().hasPull() && request.getQuery().getPull().getRank() == 0 && call.shard() == 0) {
+                    world.ledgers.getFirst().host().kill();
+                }
+            };
+
+            world.time.pass(PROMISE);
+
+            assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT + 5);
+        }
+    }
+
+    @Test
     void aSpareLedgerLooksIntoOneShardOnly() throws IOException {
         try (World world = new World(1, 1, 40, 4)) {
             Set<Integer> shardsAskedBySpare = new HashSet<>();

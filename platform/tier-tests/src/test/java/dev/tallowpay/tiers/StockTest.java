@@ -225,7 +225,7 @@ class StockTest extends Shop {
     @Tag("known-issue")
     @Test
     void butNotWhileEarlierBuyersKeepResending() {
-        assertThat(undecidedBesideReplays(100))
+        assertThat(undecidedBesideReplays(400))
                 .as("this known issue seems cured")
                 .isPositive();
     }

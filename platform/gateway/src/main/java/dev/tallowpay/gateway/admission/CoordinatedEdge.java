@@ -67,7 +67,7 @@ public final class CoordinatedEdge implements Edge {
         this.store = settings.memory();
         this.epochNanos = settings.epochNanos();
         this.way = new Forwarding.Way(node, clock, new EdgeMetrics(node.metrics()), this::pumpSoon);
-        this.broadcast = new Broadcast(node, random.nextInt());
+        this.broadcast = new Broadcast(node, random.nextInt(), epochNanos);
         var refused = new RefusedKeys(REFUSALS_REMEMBERED, clock, this::tell);
         this.copy = new RefusalCopy(loop, broadcast, refused);
         int self = node.self().index();

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Heartbeats {
     private static final System.Logger LOG = System.getLogger(Heartbeats.class.getName());
 
+    /** A change takes several views, and each waits for the nodes' word on the last. */
+    private static final int ALIKE_TO_REST = 6;
+
     private final Environment env;
     private final Contact contact;
     private final ViewCache cache;
@@ -30,6 +33,14 @@ final class Heartbeats {
     private ClusterState listed = ClusterState.getDefaultInstance();
     private List<Endpoint> members;
     private boolean leaderIsBehind;
+
+    /** The heartbeats since the view, or what the process says, last changed. */
+    private int alike;
+
+    private Heartbeat last = Heartbeat.getDefaultInstance();
+    private boolean leftOut;
+    private boolean rested;
+
     private String refusal = "";
 
     Heartbeats(Environment env, Contact contact, ViewCache cache) {
@@ -49,13 +60,45 @@ final class Heartbeats {
         return due;
     }
 
+    /**
+     * Leaves out every second heartbeat, while a leader answers and nothing changes. A new leader still hears from this process
+     * before it decides anything.
+     */
+    void sendUnlessNeedless(Heartbeat.Builder heartbeat) {
+        if (!leftOut
+                && alike >= ALIKE_TO_REST
+                && leader != null
+                && !leaderIsBehind
+                && !cache.view().getApplying()
+                && cache.isSaved()
+                && withView(heartbeat).build().equals(last)) {
+            leftOut = true;
+        } else {
+            send(heartbeat);
+        }
+    }
+
+    /** Whether the only member that was asked no longer leads, and has said so later than it would have without a rest. */
+    boolean isMisdirected(Envelope envelope) {
+        return rested
+                && envelope.hasHeartbeatReply()
+                && !envelope.getHeartbeatReply().getLeads();
+    }
+
+    private Heartbeat.Builder withView(Heartbeat.Builder heartbeat) {
+        ClusterState view = cache.view();
+        heartbeat.setVersion(view.getVersion()).setSavedVersion(cache.savedVersion());
+        return view.hasIdentity() ? heartbeat.setIdentity(view.getIdentity()) : heartbeat;
+    }
+
     void send(Heartbeat.Builder heartbeat) {
         cache.save();
         ClusterState view = cache.view();
-        heartbeat.setVersion(view.getVersion()).setSavedVersion(cache.savedVersion());
-        if (view.hasIdentity()) {
-            heartbeat.setIdentity(view.getIdentity());
-        }
+        Heartbeat plain = withView(heartbeat).build();
+        alike = plain.equals(last) ? Math.min(alike + 1, ALIKE_TO_REST) : 0;
+        last = plain;
+        rested = leftOut;
+        leftOut = false;
         if (leaderIsBehind) {
             heartbeat.setNewerView(view);
         }

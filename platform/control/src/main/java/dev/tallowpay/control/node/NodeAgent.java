@@ -10,6 +10,7 @@ import dev.tallowpay.control.wire.Heartbeat;
 import dev.tallowpay.control.wire.LeaderReport;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.ReplicaReport;
+import dev.tallowpay.control.wire.Tier;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -25,6 +26,7 @@ public final class NodeAgent {
     private ClusterState followed = ClusterState.getDefaultInstance();
     // Worked out once for each view, so that a heartbeat costs the same in a cluster of any size.
     private OptionalInt ownGroup = OptionalInt.empty();
+    private boolean mayRest;
     private Set<Integer> lost = Set.of();
 
     /** The process is given the cached view at the first tick. */
@@ -38,13 +40,20 @@ public final class NodeAgent {
     /** Call once in each {@link dev.tallowpay.control.state.Timing#HEARTBEAT_NANOS}, with no less time between, or far more often. */
     public void tick() {
         follow();
-        if (heartbeats.isDue() || process.replica().filter(Replica::hasNews).isPresent()) {
+        boolean due = heartbeats.isDue();
+        if (due && mayRest) {
+            heartbeats.sendUnlessNeedless(heartbeat());
+        } else if (due || process.replica().filter(Replica::hasNews).isPresent()) {
             report();
         }
     }
 
     /** Sends a heartbeat now. */
     public void report() {
+        heartbeats.send(heartbeat());
+    }
+
+    private Heartbeat.Builder heartbeat() {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setNode(id)
                 .setReady(process.ready())
@@ -55,7 +64,7 @@ public final class NodeAgent {
             heartbeat.setReplica(report);
             ownGroup.ifPresent(group -> instruct(group, replica, report));
         });
-        heartbeats.send(heartbeat);
+        return heartbeat;
     }
 
     public void receive(Envelope envelope) {
@@ -69,6 +78,9 @@ public final class NodeAgent {
             }
         });
         follow();
+        if (heartbeats.isMisdirected(envelope)) {
+            report();
+        }
     }
 
     /** Passes the cache's view on, if it is new. */
@@ -79,6 +91,9 @@ public final class NodeAgent {
         }
         followed = view;
         Optional<Node> self = new Cluster(view).node(id).filter(node -> node.getStage() != Node.Stage.LOST);
+        // Replicas' reports decide repairs, and gateways must learn of keys and tokens at once.
+        mayRest = self.filter(node -> node.getTier() == Tier.PRICING || node.getTier() == Tier.LEDGER)
+                .isPresent();
         self.filter(Node::hasSeat).ifPresent(node -> {
             ownGroup = OptionalInt.of(node.getSeat().getGroup());
             lost = lostIn(new Cluster(view), node.getSeat().getGroup());

@@ -107,7 +107,19 @@ public class Cluster {
         return host(node.getHost()).filter(Host::getDrained).isPresent();
     }
 
+    /** Each heartbeat asks this. Nodes are listed as they were added, so one is nearly always found by halves. */
     public Optional<Node> node(int id) {
+        for (int low = 0, high = state.getNodesCount(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            Node node = state.getNodes(middle);
+            if (node.getId() == id) {
+                return Optional.of(node);
+            } else if (node.getId() < id) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
         return state.getNodesList().stream().filter(node -> node.getId() == id).findAny();
     }
 

@@ -10,11 +10,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Loses, repeats, delays and cuts off envelopes. Like a link, it delivers only between holders of one link key. */
 final class Network {
     private final World world;
     private final Map<Endpoint, Program> listeners = new HashMap<>();
+    BiConsumer<Endpoint, Envelope> wiretap = (_, _) -> {};
+
     private double loss;
 
     Network(World world) {
@@ -36,6 +39,7 @@ final class Network {
     }
 
     void send(Program from, Endpoint to, Envelope envelope) {
+        wiretap.accept(to, envelope);
         List<ByteString> proofs = from.linkKeys();
         for (int copies = world.chance(loss) ? 0 : world.chance(loss) ? 2 : 1; copies > 0; copies--) {
             world.after(world.between(MILLIS / 5, world.chance(loss) ? SECONDS : 5 * MILLIS), () -> {

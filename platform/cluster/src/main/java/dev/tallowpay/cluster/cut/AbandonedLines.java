@@ -38,6 +38,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
             JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
 
     private static final String UNKNOWN = "unknown";
+    private static final String REFERRED = "referred";
 
     private final Writer out;
     private final KeptHistory kept;
@@ -114,7 +115,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
                 .put(
                         "outcome",
                         abandoned.decision().map(AbandonedLines::outcomeOf).orElse(UNKNOWN))
-                .put("kept", kept == null ? UNKNOWN : nameOf(kept.getState()));
+                .put("kept", kept == null ? UNKNOWN : stateOf(kept));
         if (kept != null && kept.hasRequestId()) {
             line.put("kept_request_id", Names.spell(kept.getRequestId()));
         }
@@ -138,6 +139,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
                         .put("reference", write.getRefund().getReference());
             case CAPTURE -> payment(order(owner, write.getCapture().getOrder(), line), owner, line);
             case VOID_HOLD -> payment(owner, order(owner, write.getVoidHold(), line), line);
+            case REFER -> payment(owner, Names.merchant(write.getRefer().getMerchant()), line);
             case FUND -> {
                 order(owner, write.getFund().getOrder(), line);
                 payment(Names.operator(write.getFund().getOperator()), owner, line)
@@ -211,7 +213,14 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
         line.put("merchant", item.getMerchant()).put("sku", item.getSku()).put("quantity", item.getQuantity());
     }
 
+    private static String stateOf(KeyStatus key) {
+        return key.getReferredTo().isEmpty() ? nameOf(key.getState()) : REFERRED;
+    }
+
     private static String outcomeOf(Decision decision) {
+        if (decision.getApplied().hasReferredTo()) {
+            return REFERRED;
+        }
         return nameOf(decision.hasApplied() ? KeyStatus.State.APPLIED : KeyStatus.State.NOT_APPLIED);
     }
 

@@ -50,6 +50,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RecountTest {
     private static final String SHOPPER = ownersOn(0, 2, "shopper:", 1).getFirst();
     private static final String MERCHANT = ownersOn(1, 2, "merchant:", 1).getFirst();
+    private static final String FUNDER = ownersOn(0, 2, "operator:", 1).getFirst();
 
     private final Path dir;
     private final Replica shoppers;
@@ -299,6 +300,64 @@ class RecountTest {
     }
 
     @Test
+    void aLostHoldComesBackWithItsFeeAndALostCardOrderUnfunded() throws IOException {
+        setStock(5);
+        Path copy = copy(merchants);
+        offer("held", 86_400, false);
+        offer("card", 0, true);
+        lose(merchants, copy);
+        recount();
+        lostHolds().forEach(merchants::ask);
+        assertThat(stock()).isEqualTo(3);
+
+        merchants.ask(capture("held"));
+        merchants.ask(Build.fund(MERCHANT, FUNDER, "f", Build.order(SHOPPER, "card")));
+        passTenMinutes();
+        merchants.settleWith(shoppers);
+
+        assertThat(lostHolds()).isEmpty();
+        assertThat(merchants.balance(MERCHANT)).isEqualTo(10);
+        assertThat(shoppers.balance(FUNDER)).as("two fees, less the funding").isEqualTo(4 - 7);
+    }
+
+    @Test
+    void aLostCardOrderWhoseShopperKnowsThatItWasPaidStaysAway() throws IOException {
+        setStock(5);
+        Path copy = copy(merchants);
+        offer("card", 0, true);
+        merchants.ask(Build.fund(MERCHANT, FUNDER, "f", Build.order(SHOPPER, "card")));
+        merchants.settleWith(shoppers);
+        lose(merchants, copy);
+        recount();
+
+        assertThat(lostHolds()).isEmpty();
+        assertThat(stock()).isEqualTo(4);
+    }
+
+    @Test
+    void aShopperGetsLostEndsWithNeitherAFeeNorAFundersMoney() throws IOException {
+        setStock(5);
+        offer("held", 86_400, false);
+        offer("paid", 0, true);
+        offer("voided", 86_400, true);
+        Path copy = copy(shoppers);
+        merchants.ask(changed(capture("held"), write -> write.setEpoch(1).getCaptureBuilder().setAmount(4)));
+        for (String key : List.of("paid", "voided")) {
+            merchants.ask(Build.fund(MERCHANT, FUNDER, key, Build.order(SHOPPER, key)));
+        }
+        merchants.ask(changed(capture("voided"), write -> write.setVoidHold(Build.order(SHOPPER, "voided"))));
+        merchants.settleWith(shoppers);
+        lose(shoppers, copy);
+
+        List<Request> restoring = lostHolds();
+        restoring.forEach(shoppers::ask);
+
+        assertThat(restoring).hasSize(3);
+        assertThat(shoppers.balance(SHOPPER)).isEqualTo(-4);
+        assertThat(lostHolds()).isEmpty();
+    }
+
+    @Test
     void aHoldOnItsWayIsNotLost() throws IOException {
         shoppers.decide(changed(
                 transfer(SHOPPER, "held", MERCHANT, 7),
@@ -435,6 +494,25 @@ class RecountTest {
                 write -> write.setEpoch(epoch).getCheckoutBuilder().setHoldS(86_400));
         assertThat(shoppers.decide(reserve(order))).isEqualTo(Outcome.APPLIED);
         shoppers.settleWith(merchants);
+    }
+
+    /** A sale of 7 with a fee of 2, which goes to the funder. */
+    private void offer(String key, int holdS, boolean card) {
+        long epoch = ++names;
+        Request order = changed(
+                Build.offered(
+                        transfer(SHOPPER, key, MERCHANT, 7),
+                        2,
+                        terms -> terms.setOperator(Build.idOf(FUNDER)).setCard(card)),
+                write -> write.setEpoch(epoch).getCheckoutBuilder().setHoldS(holdS));
+        assertThat(shoppers.decide(reserve(order))).isEqualTo(Outcome.APPLIED);
+        shoppers.settleWith(merchants);
+    }
+
+    private static Request capture(String key) {
+        Write.Builder write = Write.newBuilder();
+        write.getCaptureBuilder().setOrder(Build.order(SHOPPER, key));
+        return Build.write(MERCHANT, "capture " + key, write);
     }
 
     private Request checkout() {

@@ -44,6 +44,7 @@ public final class GroupsBenchmark {
     private static final int SEARCHED_TOGETHER = 64;
     private static final int SHOPPERS = 2_000_000;
     private static final int MERCHANTS = 50_000;
+    private static final int TICK_MILLIS = 1_000;
     private static final int REPORTS = 4;
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -61,6 +62,7 @@ public final class GroupsBenchmark {
             groups.add(RocksStateMachine.open(folder.resolve("g" + group), group, GROUPS, new PrometheusRegistry()));
             groups.getLast().enterFormat(Integer.getInteger("format", KnownCommands.NEWEST_FORMAT));
             traffic.add(new Traffic(ownersOn(group, GROUPS, "shopper:s", SHOPPERS / GROUPS), merchants));
+            traffic.getLast().offers = Boolean.getBoolean("offers");
         }
     }
 
@@ -98,6 +100,9 @@ public final class GroupsBenchmark {
                                 .limit(ENTRY)
                                 .map(this::fromALedger)
                                 .toList());
+            }
+            if (millis % TICK_MILLIS < GROUPS * ENTRIES_A_PARCEL) {
+                commit(group, List.of(Build.tick()));
             }
             settle(group);
             while (!groups.get(group).maintain()) {

@@ -1,5 +1,8 @@
 package dev.tallowpay.store.state.bench;
 
+import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.api.v4.Adjustment;
+import dev.tallowpay.store.api.v4.Terms;
 import static dev.tallowpay.store.state.Build.cartLine;
 import static dev.tallowpay.store.state.Build.deliver;
 import static dev.tallowpay.store.state.Build.idOf;
@@ -38,6 +41,9 @@ final class Traffic {
     /** As in the shipped topologies. */
     static final long OPENING_CREDIT = 100_000_000;
 
+    /** Whether checkouts have an offer, with tax, shipping and a fee. */
+    boolean offers;
+
     private final Placement placement;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -69,10 +75,24 @@ final class Traffic {
     }
 
     Request checkout() {
-        return write(Write.newBuilder()
-                .setCheckout(Checkout.newBuilder()
-                        .setMerchant(idOf(merchantOn(random.nextInt(merchants.size()))))
-                        .addAllLines(lines())));
+        Checkout.Builder checkout = Checkout.newBuilder()
+                .setMerchant(idOf(merchantOn(random.nextInt(merchants.size()))))
+                .addAllLines(lines());
+        if (offers) {
+            checkout.setTerms(termsFor(RequestChecks.totalOf(checkout.build())));
+        }
+        return write(Write.newBuilder().setCheckout(checkout));
+    }
+
+    private static Terms.Builder termsFor(long lines) {
+        Terms.Builder terms = Terms.newBuilder()
+                .setOperator("market")
+                .setTotal(lines + lines / 5 + 499)
+                .setFee(lines / 10)
+                .setExpiresMs(1_900_000_000_000L);
+        terms.addAdjustmentsBuilder().setKind(Adjustment.Kind.TAX).setAmount(lines / 5);
+        terms.addAdjustmentsBuilder().setKind(Adjustment.Kind.SHIPPING).setAmount(499);
+        return terms;
     }
 
     /** Of a part of a checkout, if its merchant is on this shard. */

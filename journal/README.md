@@ -84,6 +84,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Lost history](lost-history.md): shards that disagree about what they have settled.
 - [Barring old terms](barring-old-terms.md): why no checkout escapes a new stock, hold or removal.
 - [Holds without the archive](holds-without-the-archive.md): captures during an outage, and the reprieve.
+- [Commission](commission.md): where fees wait, how they are rounded, and what an offer costs the store.
+- [Card orders](card-orders.md): one key that two shards must agree on.
 - [Recounting stock](recounting-stock.md): limited products after an accepted loss.
 - [A crowd on one limited product](one-limited-product.md): 30,000 checkouts a second.
 - [What an idle node costs](idle-nodes.md): wake-ups and messages, by tier.

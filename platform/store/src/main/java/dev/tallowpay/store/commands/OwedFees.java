@@ -13,13 +13,12 @@ import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -70,7 +69,7 @@ public final class OwedFees {
     private final Map<Name, Sum> byRow = new HashMap<>();
     private final NavigableSet<Sum> byTime =
             new TreeSet<>(Comparator.<Sum>comparingLong(sum -> sum.dueMs).thenComparing(sum -> sum.row));
-    private final Set<Sum> unsaved = new LinkedHashSet<>();
+    private final List<Sum> unsaved = new ArrayList<>();
 
     /** Call before any entry is applied. */
     OwedFees(Table table, GroupRecord.Builder group) {
@@ -123,7 +122,7 @@ public final class OwedFees {
         Sum sum = byRow.remove(new Name(row));
         if (sum != null) {
             byTime.remove(sum);
-            unsaved.remove(sum);
+            sum.changed = false;
             if (sum.inTable) {
                 table.delete(row);
             }
@@ -141,6 +140,7 @@ public final class OwedFees {
 
     /** Brings the table up to date. */
     void save() {
+        unsaved.removeIf(sum -> !sum.changed);
         for (Sum sum : unsaved) {
             MerchantRecord.Builder record = MerchantRecord.newBuilder();
             table.put(

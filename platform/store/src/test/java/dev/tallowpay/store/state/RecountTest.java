@@ -341,7 +341,8 @@ class RecountTest {
         offer("paid", 0, true);
         offer("voided", 86_400, true);
         Path copy = copy(shoppers);
-        merchants.ask(changed(capture("held"), write -> write.setEpoch(1).getCaptureBuilder().setAmount(4)));
+        merchants.ask(changed(
+                capture("held"), write -> write.setEpoch(1).getCaptureBuilder().setAmount(4)));
         for (String key : List.of("paid", "voided")) {
             merchants.ask(Build.fund(MERCHANT, FUNDER, key, Build.order(SHOPPER, key)));
         }

@@ -1,8 +1,5 @@
 package dev.tallowpay.store.state.bench;
 
-import dev.tallowpay.store.requests.RequestChecks;
-import dev.tallowpay.store.api.v4.Adjustment;
-import dev.tallowpay.store.api.v4.Terms;
 import static dev.tallowpay.store.state.Build.cartLine;
 import static dev.tallowpay.store.state.Build.deliver;
 import static dev.tallowpay.store.state.Build.idOf;
@@ -14,6 +11,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
@@ -23,8 +21,10 @@ import dev.tallowpay.store.api.v4.Notice;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.requests.RequestChecks;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;

@@ -86,6 +86,11 @@ export class TallowpayClient {
     return new Call(this.#link, request("makeOffer", "POST", path`/v1/offers`, terms));
   }
 
+  /** For an operator: pays an unfunded card order from its own account. */
+  fund(orderId: string, funding: Schemas["Fund"] = {}): Write<"fund"> {
+    return this.#write("fund", "POST", path`/v1/orders/${orderId}/fund`, funding);
+  }
+
   /** Takes so much of a held order, and gives the rest back. */
   capture(orderId: string, amount: number): Write<"capture"> {
     return this.#write("capture", "POST", path`/v1/orders/${orderId}/capture`, { amount });

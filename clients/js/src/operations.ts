@@ -15,7 +15,11 @@ type Json<T> = { content: { "application/json": T } };
 /** Every other sum is at most 10^12, but a balance can pass what a `number` holds. */
 export type Account = Omit<Schemas["Account"], "balance" | "held"> & { balance: bigint; held?: bigint };
 
-export type BodyOf<Op extends Operation> = operations[Op] extends { requestBody: Json<infer Body> } ? Body : undefined;
+export type BodyOf<Op extends Operation> = [NonNullable<operations[Op]["requestBody"]>] extends [never]
+  ? undefined
+  : NonNullable<operations[Op]["requestBody"]> extends Json<infer Body>
+    ? Body
+    : never;
 
 export type ValueOf<Op extends Operation> = Op extends "readAccount"
   ? Account

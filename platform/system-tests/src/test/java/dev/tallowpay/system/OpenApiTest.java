@@ -2,6 +2,7 @@ package dev.tallowpay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.ApiClient;
@@ -57,6 +58,7 @@ class OpenApiTest {
 
             shop(caller, running);
             sellWithStockAndHolds(caller);
+            payAnOfferByCard(caller);
             List<String> before = everything(caller);
             beDeclined(caller);
             sendBadRequests(caller);
@@ -76,7 +78,6 @@ class OpenApiTest {
     private static void shop(Caller caller, TestCluster running) throws IOException {
         caller.twice(200, MERCHANT, "PUT /v1/products/a", "price", "{\"price\":1299}");
         caller.expect(200, SHOPPER, "POST /v1/quotes", "-", "{" + BASKET + "}");
-        caller.expect(200, "operator:o", "POST /v1/offers", "-", "{\"shopper\":\"ann\"," + BASKET + "}");
         caller.twice(200, SHOPPER, "POST /v1/cart/items", "add", "{\"merchant\":\"m\",\"sku\":\"a\",\"quantity\":1}");
         assertThat(caller.read(SHOPPER, "/v1/cart")).contains("\"quantity\":1");
         caller.expect(200, SHOPPER, "DELETE /v1/cart/items/m/a", "remove", "");
@@ -135,6 +136,24 @@ class OpenApiTest {
         assertThat(caller.read(MERCHANT, "/v1/products")).contains("\"stock\":null");
         caller.twice(200, seller, "DELETE " + room, "remove", "");
         caller.expect(404, seller, "GET " + room, "-", "");
+    }
+
+    private static void payAnOfferByCard(Caller caller) throws IOException {
+        String buyer = "shopper:cy";
+        String terms = "{\"shopper\":\"cy\",\"merchant\":\"inn\",\"items\":[{\"sku\":\"lamp\",\"quantity\":5}],"
+                + "\"adjustments\":[{\"kind\":\"tax\",\"amount\":3}],\"fee\":4,\"funding\":\"card\"}";
+        JsonNode offer = new ObjectMapper()
+                .readTree(caller.expect(200, "operator:mall", "POST /v1/offers", "-", terms)
+                        .body());
+        String key = offer.required("id").asText();
+        String body = "{\"offer\":" + offer.required("offer") + "}";
+        caller.expect(403, SHOPPER, PAY, key, body);
+        String order = orderAt(caller.twice(201, buyer, PAY, key, body));
+        assertThat(caller.read(buyer, order)).contains("\"state\":\"unfunded\"", "\"total\":33");
+        caller.expect(400, "operator:mall", "POST " + order + "/fund", "fund", "{\"amount\":1}");
+        caller.twice(201, "operator:mall", "POST " + order + "/fund", "fund", "{\"reference\":\"r\"}");
+        caller.twice(409, "operator:mall", "POST " + order + "/fund", "again", "");
+        assertThat(caller.read("merchant:inn", "/v1/events")).contains("\"funding\"", "\"fee_change\":4");
     }
 
     private static String orderAt(String receipt) throws IOException {

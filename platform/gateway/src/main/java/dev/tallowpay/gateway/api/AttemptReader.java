@@ -90,7 +90,8 @@ final class AttemptReader {
                 intention(inbound, target, caller, key),
                 route.keyed,
                 route == Route.CLOSE_KEY,
-                caller,
+                // When a card processor wakes, one operator funds many shoppers' orders at once.
+                route == Route.FUND ? Hashes.extend(caller, inbound.target()) : caller,
                 inbound.readyAt(),
                 deadline,
                 number,
@@ -119,22 +120,23 @@ final class AttemptReader {
         if (built.hasReadOrder() && Party.of(opened.subject()) == Party.OPERATOR) {
             built = Request.newBuilder().setReadAnyOrder(built.getReadOrder()).build();
         }
-        byte[] asked = built.toByteArray();
-        byte[] operation = asked;
-        if (built.hasCheckout() && offers.concern(built.getCheckout())) {
-            built = offers.inPlaceOf(built.getCheckout(), opened.subject(), requireNonNull(opened.key()));
-            operation = built.toByteArray();
+        if (built.hasFund()) {
+            offers.requireInForce();
         }
-        String merchant = merchantOf(built);
+        Operation asked = Operation.of(built);
+        Operation sent = built.hasCheckout() && offers.concern(built.getCheckout())
+                ? offers.inPlaceOf(built.getCheckout(), opened.subject(), requireNonNull(opened.key()))
+                : asked;
+        String merchant = sent.merchant();
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
         Inbound inbound = opened.inbound();
         return new Attempt(
                 head,
-                encode(opened, asked, operation, requestId),
+                encode(opened, asked.bytes(), sent.bytes(), requestId),
                 AttemptHeaders.trace(inbound, random),
                 tenant,
-                linesOf(built),
+                sent.lines(),
                 inbound.cancellation());
     }
 
@@ -149,27 +151,5 @@ final class AttemptReader {
                     .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(asked));
         }
         return writer.finish();
-    }
-
-    private static String merchantOf(Request request) {
-        return switch (request.getOperationCase()) {
-            case CHECKOUT -> request.getCheckout().getBasket().getMerchant();
-            case OFFERED_CHECKOUT -> request.getOfferedCheckout().getBasket().getMerchant();
-            case QUOTE -> request.getQuote().getMerchant();
-            case ADD_TO_CART -> request.getAddToCart().getMerchant();
-            case REMOVE_FROM_CART -> request.getRemoveFromCart().getMerchant();
-            default -> "";
-        };
-    }
-
-    private static int linesOf(Request request) {
-        return switch (request.getOperationCase()) {
-            case CHECKOUT -> request.getCheckout().getBasket().getItemsCount();
-            case OFFERED_CHECKOUT -> request.getOfferedCheckout().getBasket().getItemsCount();
-            case QUOTE -> request.getQuote().getItemsCount();
-            case LIST_ORDERS -> request.getListOrders().getLimit();
-            case LIST_EVENTS -> request.getListEvents().getLimit();
-            default -> 1;
-        };
     }
 }

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.api;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.domain.BarredCheckout;
+import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Rejection;
@@ -9,6 +10,10 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.SignedOffer;
 import dev.tallowpay.gateway.auth.OfferSeals;
 import dev.tallowpay.gateway.auth.OfferSeals.Unsealed;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.v4.Terms;
 
 /**
  * Decides what is sent on for a checkout that has an offer, or lacks one that is required.
@@ -22,6 +27,7 @@ final class OfferedCheckouts {
 
     private final OfferSeals seals;
     private final Features features;
+    private final FieldWriter writer = new FieldWriter();
 
     OfferedCheckouts(OfferSeals seals, Features features) {
         this.seals = seals;
@@ -33,56 +39,75 @@ final class OfferedCheckouts {
         return !asked.getOffer().isEmpty() || features.requiresOffers();
     }
 
-    Request inPlaceOf(Checkout asked, String subject, String key) throws BadRequest {
+    void requireInForce() throws BadRequest {
+        features.require(Features.MARKETPLACE, "offers");
+    }
+
+    Operation inPlaceOf(Checkout asked, String subject, String key) throws BadRequest {
         if (asked.getOffer().isEmpty()) {
             if (!features.has(Features.MARKETPLACE)) {
                 throw Problem.OFFER_REQUIRED.because(NEEDS_OFFER);
             }
             return barred(asked.getBasket().getMerchant(), asked.getExpectedTotal(), Rejection.Reason.OFFER_REQUIRED);
         }
-        features.require(Features.MARKETPLACE, "offers");
+        requireInForce();
         Unsealed unsealed = seals.unseal(asked.getOffer());
         if (unsealed == null) {
             throw Problem.INVALID_OFFER.because(NOT_GENUINE);
         }
-        SignedOffer offer = parse(unsealed);
-        if (!offer.getShopper().equals(Party.SHOPPER.id(subject))) {
-            throw Problem.INVALID_OFFER.because(unsealed.genuine() ? "the offer is another shopper's" : NOT_GENUINE);
-        }
-        if (!offer.getId().equals(key)) {
-            throw unsealed.genuine()
-                    ? Problem.INVALID_HEADER.because("Idempotency-Key must be the offer's id, " + offer.getId())
-                    : Problem.INVALID_OFFER.because(NOT_GENUINE);
-        }
-        long total = offer.getTerms().getTotal();
-        if (!unsealed.genuine()) {
-            // Only the very text that paid has the key's fingerprint, so what this one says is of use only if it is
-            // true.
-            return barred(offer.getBasket().getMerchant(), total, Rejection.Reason.INVALID_OFFER);
-        }
-        return Request.newBuilder()
-                .setOfferedCheckout(asked.toBuilder()
-                        .clearOffer()
-                        .setBasket(offer.getBasket())
-                        .setExpectedTotal(total)
-                        .setTerms(offer.getTerms()))
-                .build();
+        String shopper = Party.SHOPPER.id(subject);
+        return unsealed.genuine()
+                ? underTermsOf(Span.of(unsealed.content()), asked, shopper, key)
+                : replayOf(unsealed.content(), shopper, key);
     }
 
-    private static SignedOffer parse(Unsealed offer) throws BadRequest {
+    /** A gateway has written and checked this {@link SignedOffer}, so its parts are passed on where they lie. */
+    private Operation underTermsOf(Span offer, Checkout asked, String shopper, String key) throws BadRequest {
+        if (!FieldReader.spanOf(offer, SignedOffer.SHOPPER_FIELD_NUMBER).hasBytesOf(Span.of(shopper))) {
+            throw Problem.INVALID_OFFER.because("the offer is another shopper's");
+        }
+        Span id = FieldReader.spanOf(offer, SignedOffer.ID_FIELD_NUMBER);
+        if (!id.hasBytesOf(Span.of(key))) {
+            throw Problem.INVALID_HEADER.because("Idempotency-Key must be the offer's id, " + id.text());
+        }
+        Span basket = FieldReader.spanOf(offer, SignedOffer.BASKET_FIELD_NUMBER);
+        Span terms = FieldReader.spanOf(offer, SignedOffer.TERMS_FIELD_NUMBER);
+        Checkout options = asked.toBuilder().clearOffer().clearBasket().build();
+        writer.begin(Request.OFFERED_CHECKOUT_FIELD_NUMBER)
+                .span(Checkout.BASKET_FIELD_NUMBER, basket)
+                .integer(Checkout.EXPECTED_TOTAL_FIELD_NUMBER, FieldReader.integerOf(terms, Terms.TOTAL_FIELD_NUMBER))
+                .fields(Span.of(options.toByteArray()))
+                .span(Checkout.TERMS_FIELD_NUMBER, terms);
+        int lines = 0;
+        for (var item = new FieldReader(basket); item.seek(Basket.ITEMS_FIELD_NUMBER); ) {
+            lines++;
+        }
+        return new Operation(
+                writer.end().finish(),
+                FieldReader.spanOf(basket, Basket.MERCHANT_FIELD_NUMBER).text(),
+                lines);
+    }
+
+    /** Its key may have been retired. Only the very text that paid has the key's fingerprint, so a false one gains nothing. */
+    private static Operation replayOf(byte[] unproven, String shopper, String key) throws BadRequest {
+        SignedOffer offer;
         try {
-            return SignedOffer.parseFrom(offer.content());
+            offer = SignedOffer.parseFrom(unproven);
         } catch (InvalidProtocolBufferException _) {
             throw Problem.INVALID_OFFER.because(NOT_GENUINE);
         }
+        if (!offer.getShopper().equals(shopper) || !offer.getId().equals(key)) {
+            throw Problem.INVALID_OFFER.because(NOT_GENUINE);
+        }
+        return barred(offer.getBasket().getMerchant(), offer.getTerms().getTotal(), Rejection.Reason.INVALID_OFFER);
     }
 
-    private static Request barred(String merchant, long total, Rejection.Reason reason) {
-        return Request.newBuilder()
+    private static Operation barred(String merchant, long total, Rejection.Reason reason) {
+        return Operation.of(Request.newBuilder()
                 .setBarredCheckout(BarredCheckout.newBuilder()
                         .setMerchant(merchant)
                         .setTotal(total)
                         .setReason(reason))
-                .build();
+                .build());
     }
 }

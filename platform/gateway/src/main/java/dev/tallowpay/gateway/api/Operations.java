@@ -63,6 +63,7 @@ final class Operations {
                         .setOrderId(target.segment(0))
                         .setAmount(Bodies.number(body, Bodies.AMOUNT)));
             case VOID_HOLD -> request.setVoidHold(OrderRef.newBuilder().setOrderId(target.segment(0)));
+            case FUND -> request.setFund(OfferBodies.funding(body).setOrderId(target.segment(0)));
             case TOP_UP -> request.setTopUp(JsonReader.parse(body, Bodies::topUp));
             case PAYOUT -> request.setPayout(JsonReader.parse(body, Bodies::payout));
             case READ_ORDER -> request.setReadOrder(OrderRef.newBuilder().setOrderId(target.segment(0)));

@@ -29,6 +29,7 @@ enum Route {
     REFUND("POST", "/v1/refunds", OperationCase.REFUND),
     CAPTURE("POST", "/v1/orders/{order_id}/capture", OperationCase.CAPTURE),
     VOID_HOLD("POST", "/v1/orders/{order_id}/void", OperationCase.VOID_HOLD),
+    FUND("POST", "/v1/orders/{order_id}/fund", OperationCase.FUND),
     PAYOUT("POST", "/v1/payouts", OperationCase.PAYOUT),
     TOP_UP("POST", "/v1/top-ups", OperationCase.TOP_UP),
     READ_ACCOUNT("GET", "/v1/account", OperationCase.READ_ACCOUNT),

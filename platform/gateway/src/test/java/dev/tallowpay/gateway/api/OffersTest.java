@@ -163,6 +163,7 @@ class OffersTest {
         assertThat(made.status()).isEqualTo(503);
         assertThat(made.headers()).containsKey("retry-after");
         assertRefused(pay(offer), 503, "format 7");
+        assertRefused(Call.of("POST", "/v1/orders/o/fund").as("operator:shop").key("k"), 503, "format 7");
         assertRefused(Call.checkout("plain"), 403, "only checkouts with an offer");
         assertThat(sentOn).isEmpty();
     }

@@ -1,5 +1,9 @@
 package dev.tallowpay.store.model;
 
+import dev.tallowpay.store.api.SaleLines;
+import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Referrals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.store.api.v4.Account;
@@ -23,11 +27,10 @@ import java.util.Set;
 
 /** Judges a cluster in which nothing is under way any more, by what its queries show. */
 record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
-    private static final Set<Entry.Kind> ENDINGS = EnumSet.of(Entry.Kind.CAPTURE, Entry.Kind.VOID, Entry.Kind.EXPIRY);
-
     void checkAll() {
         checkStock();
         checkMoney();
+        checkReferrals();
         ShopSimulation.SHOPPERS.forEach(this::checkOrders);
     }
 
@@ -50,6 +53,20 @@ record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
         assertThat(sum).as("all money").isEqualTo(ShopSimulation.SHOPPERS.size() * ModelCluster.OPENING_CREDIT);
     }
 
+    /** Or else closing the operator's key would say that it had no effect. */
+    private void checkReferrals() {
+        for (Write write : attempts.values()) {
+            if (write.hasFund() && tookEffect(write)) {
+                String key = Referrals.originOf(write.getKey().getText()).orElseThrow().key();
+                assertThat(cluster.find(Requests.about(ShopSimulation.OPERATOR).setLookUpKey(Names.text(key)))
+                                .getKey()
+                                .getReferredTo())
+                        .as("the referral of a funding")
+                        .isEqualTo(write.getOwner().getMerchant());
+            }
+        }
+    }
+
     private void checkOrders(Party shopper) {
         List<Entry> own = cluster.entries(shopper);
         for (Entry sale : sales(own)) {
@@ -64,14 +81,21 @@ record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
                     .isEqualTo(status);
             for (List<Entry> side : List.of(paid, received)) {
                 assertThat(sales(side)).as("charges for one key").hasSize(1);
-                assertThat(side.stream().filter(entry -> ENDINGS.contains(entry.getKind())))
+                assertThat(side.stream().filter(SaleLines::endsHold))
                         .as("what ended a hold")
-                        .hasSize(sale.getHoldS() > 0 ? 1 : 0);
-                assertThat(Math.abs(side.stream().mapToLong(Entry::getChange).sum()))
-                        .as("what an order cost in the end")
-                        .isEqualTo(status.getCaptured() - status.getRefunded());
+                        .hasSize(OrderTerms.opensHold(sale) ? 1 : 0);
             }
-            assertThat(status.getCaptured()).as("captured").isBetween(status.getRefunded(), -sale.getChange());
+            long cost = status.getCaptured() - status.getRefunded();
+            List<Entry> funded = about(cluster.entries(ShopSimulation.OPERATOR), sale).stream()
+                    .filter(entry -> entry.hasStatus() && entry.getCounterparty().equals(shopper))
+                    .toList();
+            assertThat(List.of(changeIn(paid), changeIn(funded), changeIn(received)))
+                    .as("what an order cost its shopper and its funder in the end, and what it earned")
+                    .containsExactly(
+                            sale.getTerms().getCard() ? 0 : -cost,
+                            sale.getTerms().getCard() ? -cost : 0,
+                            cost - status.getFee() + status.getFeeRefunded());
+            assertThat(status.getCaptured()).as("captured").isBetween(status.getRefunded(), OrderTerms.totalOf(sale));
         }
     }
 
@@ -122,6 +146,10 @@ record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
         Findings findings = cluster.find(Requests.about(party).setOrder(order));
         assertThat(findings.hasOrder()).as("%s has the order", party).isTrue();
         return findings.getOrder().getStatus();
+    }
+
+    private static long changeIn(List<Entry> entries) {
+        return entries.stream().mapToLong(Entry::getChange).sum();
     }
 
     private static OrderId orderOf(Party shopper, Entry sale) {

@@ -1,5 +1,7 @@
 package dev.tallowpay.store.model;
 
+import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.api.Referrals;
 import static dev.tallowpay.store.api.Names.merchant;
 import static dev.tallowpay.store.api.Names.operator;
 import static dev.tallowpay.store.api.Names.shopper;
@@ -46,6 +48,7 @@ final class ShopSimulation {
         NONE,
         RELEASE_BY_TIMER,
         RESERVATION_WITHOUT_ITS_TIME,
+        FUNDING_WITHOUT_ITS_TIME,
         ONE_ROUND_OF_PROGRESS
     }
 
@@ -145,6 +148,18 @@ final class ShopSimulation {
             checkout.addLines(Requests.line(sku, 1 + random.nextInt(2), 100));
             checkout.setHoldS(Math.max(checkout.getHoldS(), sku.equals("held") ? 1 + random.nextInt(8) : 0));
         }
+        if (random.nextBoolean()) {
+            long tax = random.nextInt(30);
+            long total = RequestChecks.totalOf(checkout.build()) + tax;
+            checkout.getTermsBuilder()
+                    .setOperator(OPERATOR.getOperator())
+                    .setTotal(total)
+                    .setFee(random.nextLong(total))
+                    .setExpiresMs(nowMs + random.nextInt(15_000))
+                    .setCard(random.nextBoolean())
+                    .addAdjustmentsBuilder()
+                    .setAmount(tax);
+        }
         Write write = Requests.keyed(
                         any(SHOPPERS), anyKey(), "", Write.newBuilder().setCheckout(checkout))
                 .build();
@@ -178,6 +193,10 @@ final class ShopSimulation {
         }
         Write sale = any(checkouts.subList(Math.max(0, checkouts.size() - 12), checkouts.size()));
         OrderId order = Requests.order(sale.getOwner(), spell(sale.getKey().getText()));
+        if (sale.getCheckout().getTerms().getCard() && random.nextBoolean()) {
+            fund(sale.getCheckout().getMerchant(), order);
+            return;
+        }
         Write.Builder write = Write.newBuilder();
         switch (random.nextInt(5)) {
             case 0 -> write.getCaptureBuilder().setOrder(order);
@@ -186,6 +205,18 @@ final class ShopSimulation {
             default -> write.getRefundBuilder().setOrder(order).setAmount(1 + random.nextInt(150));
         }
         write(merchant(sale.getCheckout().getMerchant()), "k" + random.nextInt(200), write);
+    }
+
+    /** As a ledger does it. */
+    private void fund(String merchant, OrderId order) {
+        Write.Builder refer = Write.newBuilder();
+        refer.getReferBuilder().setMerchant(merchant);
+        Write.Builder first = Requests.keyed(OPERATOR, "f" + attempts.size(), "", refer);
+        Write.Builder second = first.clone().setOwner(merchant(merchant));
+        second.getKeyBuilder().setText(Referrals.keyAtMerchant(OPERATOR.getOperator(), first.getKey().getText()));
+        second.getFundBuilder().setOrder(order).setOperator(OPERATOR.getOperator());
+        attempt(second);
+        call(Requests.command(first), referred -> write(second, bug == Bug.FUNDING_WITHOUT_ITS_TIME ? 0 : referred.getTimeMs()));
     }
 
     private void otherWrite() {

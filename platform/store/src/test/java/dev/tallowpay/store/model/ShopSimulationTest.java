@@ -38,7 +38,7 @@ class ShopSimulationTest {
         }
         if (SEEDS >= SEEDS_FOR_A_BUG) {
             assertThat(seen)
-                    .contains("CAPTURE", "VOID", "EXPIRY", "REFUND", "PAYOUT", "TOP_UP")
+                    .contains("CAPTURE", "VOID", "EXPIRY", "REFUND", "PAYOUT", "TOP_UP", "FUNDING", "FEES", "OFFER_EXPIRED")
                     .contains("OUT_OF_STOCK", "HOLD_ENDED", "INSUFFICIENT_FUNDS", "REFUND_EXCEEDS_PAYMENT")
                     .contains("RESERVATION_FENCED", "KEY_RESERVING", "KEY_REUSED", "KEY_CLOSED", "ORDER_NOT_SETTLED");
         }
@@ -52,6 +52,11 @@ class ShopSimulationTest {
     @Test
     void aCutThatHasAPaymentWithoutItsReservationOversells() {
         assertCaught(ShopSimulation.Bug.RESERVATION_WITHOUT_ITS_TIME, "oversold");
+    }
+
+    @Test
+    void aCutThatHasAFundingWithoutItsReferralLosesItsKey() {
+        assertCaught(ShopSimulation.Bug.FUNDING_WITHOUT_ITS_TIME, "referral");
     }
 
     @Test

@@ -50,6 +50,9 @@ class FolderGoneBackTest extends CommandTest {
         try (TestCluster cluster = upWithACopy()) {
             TestCluster.Answer lost = buy(cluster, shopper, ODD_KEY, 3);
             buy(cluster, shopper, "twice", 4);
+            Marketplace market = new Marketplace(cluster, "operator:o");
+            String byCard = market.buy(shopper, "merchant:m", "tea", "card");
+            market.fund("funding", byCard);
             goBack();
             archive = Files.move(archive, dir.resolve("away"));
             cluster.control().start(cluster.control().localDaemons());
@@ -66,7 +69,15 @@ class FolderGoneBackTest extends CommandTest {
             Shell.Result refused = tallowpay("accept-loss", "--dir", folder, 0);
             assertThat(refused.err()).contains("only one of the two can go on");
             List<JsonNode> writes = listedBy(refused.out());
-            assertThat(writes)
+            assertThat(writes).hasSize(5);
+            assertThat(fields(writes.get(2), "order_id", "amount", "operator", "fee", "funding"))
+                    .containsExactly(byCard, "11", "o", "10", "card");
+            assertThat(writes.subList(3, 5))
+                    .map(write -> fields(write, "key", "kind", "owner", "to", "amount", "outcome", "order_id"))
+                    .containsExactly(
+                            List.of("funding", "refer", "operator:o", "merchant:m", "11", "referred", ""),
+                            List.of("funding", "fund", "operator:o", "merchant:m", "11", "applied", byCard));
+            assertThat(writes.subList(0, 2))
                     .map(write -> fields(write, "key", "kind", "owner", "from", "to", "amount", "outcome", "kept"))
                     .containsExactly(
                             List.of(ODD_KEY, "checkout", shopper, shopper, "merchant:m", "3", "applied", "open"),

@@ -1,11 +1,11 @@
 package dev.tallowpay.store.model;
 
-import dev.tallowpay.store.api.SaleLines;
-import dev.tallowpay.store.api.OrderTerms;
-import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.Referrals;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.Referrals;
+import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.api.v4.ChangeStock;
 import dev.tallowpay.store.api.v4.Entry;
@@ -19,11 +19,9 @@ import dev.tallowpay.store.api.v4.Product;
 import dev.tallowpay.store.api.v4.ProductsQuery;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Judges a cluster in which nothing is under way any more, by what its queries show. */
 record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
@@ -57,7 +55,9 @@ record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
     private void checkReferrals() {
         for (Write write : attempts.values()) {
             if (write.hasFund() && tookEffect(write)) {
-                String key = Referrals.originOf(write.getKey().getText()).orElseThrow().key();
+                String key = Referrals.originOf(write.getKey().getText())
+                        .orElseThrow()
+                        .key();
                 assertThat(cluster.find(Requests.about(ShopSimulation.OPERATOR).setLookUpKey(Names.text(key)))
                                 .getKey()
                                 .getReferredTo())
@@ -87,7 +87,8 @@ record ShopAudit(ModelCluster cluster, Map<Text, Write> attempts) {
             }
             long cost = status.getCaptured() - status.getRefunded();
             List<Entry> funded = about(cluster.entries(ShopSimulation.OPERATOR), sale).stream()
-                    .filter(entry -> entry.hasStatus() && entry.getCounterparty().equals(shopper))
+                    .filter(entry ->
+                            entry.hasStatus() && entry.getCounterparty().equals(shopper))
                     .toList();
             assertThat(List.of(changeIn(paid), changeIn(funded), changeIn(received)))
                     .as("what an order cost its shopper and its funder in the end, and what it earned")

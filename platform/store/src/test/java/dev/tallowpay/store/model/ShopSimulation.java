@@ -1,7 +1,5 @@
 package dev.tallowpay.store.model;
 
-import dev.tallowpay.store.requests.RequestChecks;
-import dev.tallowpay.store.api.Referrals;
 import static dev.tallowpay.store.api.Names.merchant;
 import static dev.tallowpay.store.api.Names.operator;
 import static dev.tallowpay.store.api.Names.shopper;
@@ -9,6 +7,7 @@ import static dev.tallowpay.store.api.Names.spell;
 import static dev.tallowpay.store.api.Names.text;
 
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -25,6 +24,7 @@ import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.requests.RequestChecks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -213,10 +213,14 @@ final class ShopSimulation {
         refer.getReferBuilder().setMerchant(merchant);
         Write.Builder first = Requests.keyed(OPERATOR, "f" + attempts.size(), "", refer);
         Write.Builder second = first.clone().setOwner(merchant(merchant));
-        second.getKeyBuilder().setText(Referrals.keyAtMerchant(OPERATOR.getOperator(), first.getKey().getText()));
+        second.getKeyBuilder()
+                .setText(Referrals.keyAtMerchant(
+                        OPERATOR.getOperator(), first.getKey().getText()));
         second.getFundBuilder().setOrder(order).setOperator(OPERATOR.getOperator());
         attempt(second);
-        call(Requests.command(first), referred -> write(second, bug == Bug.FUNDING_WITHOUT_ITS_TIME ? 0 : referred.getTimeMs()));
+        call(
+                Requests.command(first),
+                referred -> write(second, bug == Bug.FUNDING_WITHOUT_ITS_TIME ? 0 : referred.getTimeMs()));
     }
 
     private void otherWrite() {

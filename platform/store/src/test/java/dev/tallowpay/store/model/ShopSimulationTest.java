@@ -38,7 +38,16 @@ class ShopSimulationTest {
         }
         if (SEEDS >= SEEDS_FOR_A_BUG) {
             assertThat(seen)
-                    .contains("CAPTURE", "VOID", "EXPIRY", "REFUND", "PAYOUT", "TOP_UP", "FUNDING", "FEES", "OFFER_EXPIRED")
+                    .contains(
+                            "CAPTURE",
+                            "VOID",
+                            "EXPIRY",
+                            "REFUND",
+                            "PAYOUT",
+                            "TOP_UP",
+                            "FUNDING",
+                            "FEES",
+                            "OFFER_EXPIRED")
                     .contains("OUT_OF_STOCK", "HOLD_ENDED", "INSUFFICIENT_FUNDS", "REFUND_EXCEEDS_PAYMENT")
                     .contains("RESERVATION_FENCED", "KEY_RESERVING", "KEY_REUSED", "KEY_CLOSED", "ORDER_NOT_SETTLED");
         }

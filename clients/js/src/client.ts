@@ -4,7 +4,7 @@ import { newKey } from "./dates.js";
 import { Errand, type Link, type SendOptions } from "./errand.js";
 import { Gateways } from "./gateways.js";
 import { type Host, REAL_HOST } from "./host.js";
-import type { BodyOf, KeyedOperation, Operation, QueryOf, Schemas } from "./operations.js";
+import type { BodyOf, KeyedOperation, Operation, QueryOf, Schemas, ValueOf } from "./operations.js";
 import { entries, follow } from "./pages.js";
 import { keyClose, keyLookUp, path, type Request, request, type Target, withQuery } from "./request.js";
 import { TallowpayError } from "./result.js";
@@ -49,6 +49,11 @@ export class TallowpayClient {
 
   product(sku: string): Call<"readProduct"> {
     return this.#get("readProduct", path`/v1/products/${sku}`);
+  }
+
+  /** Any merchant's, for any caller. */
+  showProduct({ merchant, sku }: Pick<Schemas["CartLine"], "merchant" | "sku">): Call<"showProduct"> {
+    return this.#get("showProduct", path`/v1/merchants/${merchant}/products/${sku}`);
   }
 
   products(query: QueryOf<"listProducts"> = {}): Call<"listProducts"> {
@@ -112,6 +117,11 @@ export class TallowpayClient {
     return this.#write("payout", "POST", path`/v1/payouts`, payout);
   }
 
+  /** Ends the tokens that a subject, such as `shopper:ann`, has been issued so far. */
+  revoke(subject: string): Write<"revoke"> {
+    return this.#write("revoke", "POST", path`/v1/revocations`, { subject });
+  }
+
   account(): Call<"readAccount"> {
     return this.#get("readAccount", path`/v1/account`);
   }
@@ -126,10 +136,12 @@ export class TallowpayClient {
 
   /** With `wait_ms`, waits so long for an event, or until most of an attempt's time is spent. */
   events(query: QueryOf<"listEvents"> = {}): Call<"listEvents"> {
-    const { budgetMs, patienceMs } = this.#link.settings;
-    const longestMs = Math.floor(WAITING_SHARE * Math.min(budgetMs, patienceMs));
-    const wait_ms = query.wait_ms && Math.min(query.wait_ms, longestMs);
-    return this.#get("listEvents", withQuery("/v1/events", { ...query, wait_ms }));
+    return this.#get("listEvents", withQuery("/v1/events", this.#waitingInTime(query)));
+  }
+
+  /** For an operator: all merchants' order events, each at least once. It waits as {@link events} does. */
+  feed(query: QueryOf<"readFeed"> = {}): Call<"readFeed"> {
+    return this.#get("readFeed", withQuery("/v1/feed", this.#waitingInTime(query)));
   }
 
   /** An `open` key may still take effect. Only closing it settles the matter. */
@@ -170,6 +182,18 @@ export class TallowpayClient {
     return follow(this.#link.host, read, query.after ?? "", signal);
   }
 
+  /** As {@link followEvents}, for the {@link feed}. `since` counts only until there is a cursor. */
+  followFeed({
+    signal,
+    since,
+    ...query
+  }: QueryOf<"readFeed"> & SendOptions = {}): AsyncGenerator<ValueOf<"readFeed">, void> {
+    const wait_ms = query.wait_ms ?? Number.POSITIVE_INFINITY;
+    const read = (after: string) =>
+      this.feed({ ...query, wait_ms, ...(after === "" && since ? { since } : { after }) }).send({ signal });
+    return follow(this.#link.host, read, query.after ?? "", signal);
+  }
+
   /**
    * The writes of the token's account that are in the `storage` and not settled, oldest first. Send or close each. It
    * throws a {@link TallowpayError} if there is no token.
@@ -186,6 +210,12 @@ export class TallowpayClient {
     return link.unfinished
       .of(bearerOf(token))
       .map((stored) => new Write(link, stored.request, stored.createdMs, stored.owner) as AnyWrite);
+  }
+
+  #waitingInTime<Query extends { wait_ms?: number }>(query: Query): Query {
+    const { budgetMs, patienceMs } = this.#link.settings;
+    const longestMs = Math.floor(WAITING_SHARE * Math.min(budgetMs, patienceMs));
+    return query.wait_ms ? { ...query, wait_ms: Math.min(query.wait_ms, longestMs) } : query;
   }
 
   #get<Op extends Operation>(operation: Op, target: Target): Call<Op> {

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.remote.Neighbours;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,15 +22,21 @@ final class TokenCommand implements Runnable {
     @Option(names = "--hours", paramLabel = "N", description = "How long it is good for. Default: ${DEFAULT-VALUE}.")
     private int hours = 24;
 
+    @Option(names = "--scope", paramLabel = "read", description = "Makes a token that can only read.")
+    private @Nullable String scope;
+
     @Override
     public void run() {
         if (hours < 1) {
             throw new InputException("--hours must be at least 1");
         }
+        if (scope != null && !scope.equals("read")) {
+            throw new InputException("the only --scope is 'read'");
+        }
         Cluster cluster = dir.open();
         if (!Copies.standIn(cluster)) {
             new Neighbours(cluster).catchUp();
         }
-        System.out.println(cluster.token(subject, Duration.ofHours(hours)));
+        System.out.println(cluster.token(subject, Duration.ofHours(hours), scope != null));
     }
 }

@@ -41,6 +41,18 @@ public final class Messages {
         }
     }
 
+    /**
+     * A product as anybody sees it.
+     *
+     * @param holdS for how many seconds its orders are held; null if they are paid at once
+     */
+    public record ShownProduct(
+            String merchant,
+            String sku,
+            long price,
+            boolean soldOut,
+            @Nullable Long holdS) {}
+
     /** A page, in the order of the SKUs' bytes. */
     public record Products(List<Product> products, String next, boolean more) {}
 
@@ -51,18 +63,28 @@ public final class Messages {
      *
      * @param reference your own text of up to 128 bytes, which both parties see; empty for none
      * @param clearCart whether the step that pays also empties the whole cart
+     * @param clearBought whether it takes just the units that are bought out of the cart
      */
-    public record Checkout(Basket basket, long expectedTotal, String reference, boolean clearCart) {
+    public record Checkout(
+            Basket basket, long expectedTotal, String reference, boolean clearCart, boolean clearBought) {
+        public Checkout(Basket basket, long expectedTotal, String reference, boolean clearCart) {
+            this(basket, expectedTotal, reference, clearCart, false);
+        }
+
         public Checkout(Basket basket, long expectedTotal) {
             this(basket, expectedTotal, "", false);
         }
 
         public Checkout withReference(String text) {
-            return new Checkout(basket, expectedTotal, text, clearCart);
+            return new Checkout(basket, expectedTotal, text, clearCart, clearBought);
         }
 
         public Checkout clearingCart() {
             return new Checkout(basket, expectedTotal, reference, true);
+        }
+
+        public Checkout clearingBought() {
+            return new Checkout(basket, expectedTotal, reference, false, true);
         }
     }
 
@@ -156,7 +178,31 @@ public final class Messages {
 
     public record Receipt(String orderId, long total, String requestId) {}
 
-    public record Refund(String orderId, long amount, String requestId) {}
+    /**
+     * Money that has gone back to a shopper.
+     *
+     * @param creditLost whether it went with lost history, and will never arrive
+     */
+    public record Refund(String orderId, long amount, String requestId, Boolean creditLost) {
+        public Refund {
+            creditLost = Objects.requireNonNullElse(creditLost, false);
+        }
+
+        public Refund(String orderId, long amount, String requestId) {
+            this(orderId, amount, requestId, false);
+        }
+    }
+
+    /**
+     * The end of a caller's tokens.
+     *
+     * @param lost whether it went with lost history. If so, revoke again under a new key
+     */
+    public record Revoked(String subject, String requestId, Boolean lost) {
+        public Revoked {
+            lost = Objects.requireNonNullElse(lost, false);
+        }
+    }
 
     /**
      * A shopper's credit.

@@ -24,6 +24,8 @@ import dev.tallowpay.client.Messages.Products;
 import dev.tallowpay.client.Messages.Quote;
 import dev.tallowpay.client.Messages.Receipt;
 import dev.tallowpay.client.Messages.Refund;
+import dev.tallowpay.client.Messages.Revoked;
+import dev.tallowpay.client.Messages.ShownProduct;
 import dev.tallowpay.client.Messages.Stock;
 import dev.tallowpay.client.Messages.TopUp;
 import dev.tallowpay.client.Messages.Voided;
@@ -89,6 +91,11 @@ public final class TallowpayClient {
         return get(productAt(sku), Product.class);
     }
 
+    /** Any merchant's, for any caller. */
+    public Call<ShownProduct> showProduct(String merchant, String sku) {
+        return get(Target.of("/v1/merchants/%s/products/%s", merchant, sku), ShownProduct.class);
+    }
+
     public Call<Products> products(String after, int limit) {
         return get(Target.of("/v1/products?after=%s&limit=" + limit, after), Products.class);
     }
@@ -134,6 +141,8 @@ public final class TallowpayClient {
                 "merchant", basket.merchant(), "items", basket.items(), "expected_total", checkout.expectedTotal()));
         if (checkout.clearCart()) {
             body.put("clear_cart", true);
+        } else if (checkout.clearBought()) {
+            body.put("clear_cart", "bought");
         }
         return pay("/v1/checkouts", body, checkout.reference(), Receipt.class);
     }
@@ -196,6 +205,11 @@ public final class TallowpayClient {
 
     public Write<Payout> payout(String operator, long amount, String reference) {
         return pay("/v1/payouts", Map.of("operator", operator, "amount", amount), reference, Payout.class);
+    }
+
+    /** For an operator: ends the tokens that a subject, such as {@code shopper:ann}, has been issued so far. */
+    public Write<Revoked> revoke(String subject) {
+        return write("POST", Target.of("/v1/revocations"), Json.write(Map.of("subject", subject)), Revoked.class);
     }
 
     public Call<Account> account() {

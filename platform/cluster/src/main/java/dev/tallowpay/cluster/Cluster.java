@@ -27,6 +27,7 @@ import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.node.control.Rosters;
 import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.format.KnownCommands;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -260,8 +261,18 @@ public final class Cluster {
 
     /** A bearer token for {@code shopper:ID}, {@code merchant:ID} or {@code operator:ID}. */
     public String token(String subject, Duration lifetime) {
+        return token(subject, lifetime, false);
+    }
+
+    /** A gateway of an earlier release would let a read-only token write, so there is none until all know the format. */
+    public String token(String subject, Duration lifetime, boolean readOnly) {
+        if (readOnly && view().getFormat() < KnownCommands.MARKET_FORMAT) {
+            throw new InputException("read-only tokens need storage format " + KnownCommands.MARKET_FORMAT
+                    + ", which comes into force once every node has been upgraded");
+        }
         try {
-            return new TokenMint(tokenKey()).mint(subject, Instant.now().plus(lifetime));
+            Instant now = Instant.now();
+            return new TokenMint(tokenKey()).mint(subject, now, now.plus(lifetime), readOnly);
         } catch (IllegalArgumentException e) {
             throw new InputException("'" + subject + "' cannot have a token: " + e.getMessage());
         }

@@ -3,9 +3,11 @@ package dev.tallowpay.domain;
 import static dev.tallowpay.store.api.v4.Party.MERCHANT_FIELD_NUMBER;
 import static dev.tallowpay.store.api.v4.Party.OPERATOR_FIELD_NUMBER;
 import static dev.tallowpay.store.api.v4.Party.SHOPPER_FIELD_NUMBER;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,16 @@ public enum Party {
             }
         }
         return null;
+    }
+
+    /** The subject must name a kind. */
+    public static dev.tallowpay.store.api.v4.Party inStore(String subject) {
+        Party kind = requireNonNull(of(subject));
+        return switch (kind) {
+            case SHOPPER -> Names.shopper(kind.id(subject));
+            case MERCHANT -> Names.merchant(kind.id(subject));
+            case OPERATOR -> Names.operator(kind.id(subject));
+        };
     }
 
     public String subject(String id) {

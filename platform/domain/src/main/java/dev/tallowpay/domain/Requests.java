@@ -21,9 +21,10 @@ public final class Requests {
     public static Flow flow(OperationCase operation) {
         return switch (operation) {
             case SET_PRICE, REMOVE_PRODUCT, CHANGE_STOCK, READ_PRODUCT, LIST_PRODUCTS -> Flow.CATALOG;
-            case QUOTE -> Flow.QUOTE;
+            case QUOTE, SHOW_PRODUCT -> Flow.QUOTE;
             case ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART, READ_CART -> Flow.CART;
-            case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD, CLOSE_KEY -> Flow.PAYMENT;
+            case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD, REVOKE, CLOSE_KEY ->
+                Flow.PAYMENT;
             case OFFERED_CHECKOUT, BARRED_CHECKOUT, FUND -> Flow.PAYMENT;
             case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, OPERATION_NOT_SET -> Flow.ACCOUNT;
             case READ_ANY_ORDER -> Flow.ACCOUNT;
@@ -35,7 +36,7 @@ public final class Requests {
     public static boolean keyed(OperationCase operation) {
         return switch (operation) {
             case SET_PRICE, REMOVE_PRODUCT, CHANGE_STOCK, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> true;
-            case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD -> true;
+            case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, PAYOUT, CAPTURE, VOID_HOLD, REVOKE -> true;
             case OFFERED_CHECKOUT, BARRED_CHECKOUT, FUND -> true;
             default -> false;
         };
@@ -47,9 +48,9 @@ public final class Requests {
             case SET_PRICE, REMOVE_PRODUCT, CHANGE_STOCK, READ_PRODUCT, LIST_PRODUCTS, REFUND, CAPTURE, VOID_HOLD ->
                 caller == Party.MERCHANT;
             case QUOTE, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART, READ_CART, CHECKOUT -> caller == Party.SHOPPER;
-            case TOP_UP, FUND, READ_ANY_ORDER, READ_FEED -> caller == Party.OPERATOR;
+            case TOP_UP, FUND, READ_ANY_ORDER, READ_FEED, REVOKE -> caller == Party.OPERATOR;
             case PAYOUT -> caller != Party.OPERATOR;
-            case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, CLOSE_KEY -> true;
+            case READ_ACCOUNT, READ_ORDER, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, CLOSE_KEY, SHOW_PRODUCT -> true;
             case PRICED_CHECKOUT, OFFERED_CHECKOUT, BARRED_CHECKOUT, WATCH, OPERATION_NOT_SET -> false;
         };
     }
@@ -84,6 +85,10 @@ public final class Requests {
             case CHANGE_STOCK -> checks.change(request.getChangeStock());
             case SET_CART_LINE -> checks.line(request.getSetCartLine());
             case QUOTE -> checks.basket(request.getQuote());
+            case SHOW_PRODUCT -> checks.basket(request.getShowProduct());
+            case REVOKE -> {
+                return subjectFault(request.getRevoke().getSubject());
+            }
             case ADD_TO_CART ->
                 checks.product(request.getAddToCart())
                         .quantity(request.getAddToCart().getQuantity());

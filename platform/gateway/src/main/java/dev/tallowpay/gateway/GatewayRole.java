@@ -2,6 +2,8 @@ package dev.tallowpay.gateway;
 
 import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.domain.FeedReaders;
+import dev.tallowpay.domain.RevocationCopy;
+import dev.tallowpay.domain.RevocationFollower;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
@@ -39,6 +41,8 @@ public final class GatewayRole implements Role {
     private final HttpServer server;
     private final Cors cors;
     private final Features features = new Features();
+    private final RevocationCopy revocations = new RevocationCopy();
+    private final RevocationFollower follower;
     private final Quotas quotas = new Quotas();
     private final Traffic traffic = new Traffic();
     private final Loop home;
@@ -46,9 +50,10 @@ public final class GatewayRole implements Role {
     private final CompletableFuture<InetSocketAddress> bound = new CompletableFuture<>();
     private boolean draining;
 
-    private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
+    private GatewayRole(Node node, GatewaySettings settings, Edge edge, boolean followsRevocations) {
         this.edge = edge;
         this.waits = new EventWaits(node);
+        this.follower = new RevocationFollower(node, revocations);
         this.feed = new FeedReaders(node);
         this.health = new Health(node);
         edge.reportTo(health);
@@ -68,6 +73,7 @@ public final class GatewayRole implements Role {
                     signIn.on(loop),
                     cors,
                     features,
+                    revocations,
                     quotas,
                     traffic,
                     health::view,
@@ -78,7 +84,10 @@ public final class GatewayRole implements Role {
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
         health.onChange(server::tellNews);
-        edge.whenReady(() -> listen(node, settings.address()));
+        if (followsRevocations) {
+            follower.catchUp();
+        }
+        edge.whenReady(() -> follower.whenInformed(() -> listen(node, settings.address())));
     }
 
     private void listen(Node node, InetSocketAddress address) {
@@ -98,9 +107,24 @@ public final class GatewayRole implements Role {
         });
     }
 
-    /** Call on the loop. */
+    /** Outside a real cluster, where nothing is revoked. Call on the loop. */
     public static GatewayRole start(Node node, GatewaySettings settings, Edge edge) {
-        return new GatewayRole(node, settings, edge);
+        return new GatewayRole(node, settings, edge, false);
+    }
+
+    /** In a cluster that has this storage format in force. Call on the loop. */
+    public static GatewayRole start(Node node, GatewaySettings settings, Edge edge, int format) {
+        var role = new GatewayRole(node, settings, edge, format >= Features.MARKETPLACE);
+        role.useFormat(format);
+        return role;
+    }
+
+    /** Call on the loop. */
+    public void useFormat(int inForce) {
+        features.useFormat(inForce);
+        if (inForce >= Features.MARKETPLACE) {
+            follower.follow();
+        }
     }
 
     /** Replaces the providers and origins of its settings. Call on the loop. */

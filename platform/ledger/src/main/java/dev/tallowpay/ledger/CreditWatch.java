@@ -9,7 +9,6 @@ import dev.tallowpay.domain.Routing;
 import dev.tallowpay.domain.SentCredit;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Trusted;
-import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.Query;
@@ -54,8 +53,10 @@ final class CreditWatch {
 
     private void look(Exchange exchange, SentCredit credit, Duration pause, boolean settled) {
         CreditQuery.Builder query = CreditQuery.newBuilder()
-                .setPayer(Names.operator(Party.OPERATOR.id(credit.getPayer())))
-                .setSerial(ByteString.fromHex(credit.getReference()));
+                .setPayer(Party.inStore(credit.getPayer()))
+                .setSerial(ByteString.fromHex(credit.getReference()))
+                .setRefundVersion(credit.getRefundVersion())
+                .setRevokedBeforeS(credit.getRevokedBeforeS());
         exchange.readFinal(Query.newBuilder().setFindCredit(query), findings -> {
             if (Trusted.parse(Findings.parser(), findings).getCreditFound()) {
                 exchange.answer(Response.newBuilder().setCreditArrived(Nothing.getDefaultInstance()));

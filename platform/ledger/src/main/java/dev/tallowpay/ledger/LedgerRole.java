@@ -68,6 +68,7 @@ public final class LedgerRole implements Role {
             case VOID_HOLD -> Payments.voidHold(exchange, lostOrders);
             case FUND -> funds.fund(exchange);
             case TOP_UP -> Payments.topUp(exchange);
+            case REVOKE -> Revoking.revoke(exchange);
             case PAYOUT -> Payments.payOut(exchange);
             case READ_ACCOUNT -> readAccount(exchange);
             case READ_ORDER -> Orders.read(exchange);

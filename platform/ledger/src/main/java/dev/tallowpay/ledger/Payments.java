@@ -14,6 +14,7 @@ import dev.tallowpay.domain.Success;
 import dev.tallowpay.domain.TopUp;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.OrderId;
@@ -115,8 +116,28 @@ final class Payments {
         }
         Write.Builder write = Write.newBuilder();
         kind.accept(write, order);
+        LongFunction<Success> changed = replayedAtMs -> (response, applied) -> {
+            success.writeTo(response, applied);
+            awaitRefund(response, exchange, order, applied, replayedAtMs);
+        };
         exchange.with(exchange.call(), reply -> answer(exchange, lost, order, reply))
-                .write(success, write);
+                .writeNotingReplay(changed, write);
+    }
+
+    /** The store names a version only for a refund, and only once every gateway can wait for one. */
+    private static void awaitRefund(
+            FieldWriter response, Exchange exchange, OrderId order, Span applied, long replayedAtMs) {
+        long version = FieldReader.integerOf(applied, Applied.REFUND_VERSION_FIELD_NUMBER);
+        if (version != 0) {
+            SentCredit sent = SentCredit.newBuilder()
+                    .setPayer(exchange.view().caller().text())
+                    .setPayee(Party.SHOPPER.subject(order.getShopper()))
+                    .setReference(HexFormat.of().formatHex(order.getSerial().toByteArray()))
+                    .setSentByMs(replayedAtMs)
+                    .setRefundVersion(version)
+                    .build();
+            response.presentSpan(Response.AWAITED_FIELD_NUMBER, Span.of(sent.toByteArray()));
+        }
     }
 
     /** No caller is told to wait for an order that will never come. */

@@ -104,7 +104,19 @@ final class Baskets {
             });
         }
 
+        private void show(Lookup.Prices prices) {
+            exchange.answer(Response.newBuilder()
+                    .setShown(basket.products().getFirst().toBuilder()
+                            .setPrice(prices.each()[0])
+                            .setHoldS(prices.terms().holdSeconds())
+                            .setSoldOut(prices.terms().soldOut() != null)));
+        }
+
         private void priced(Lookup.Prices prices) {
+            if (exchange.view().operationCase() == Request.OperationCase.SHOW_PRODUCT) {
+                show(prices);
+                return;
+            }
             long total = basket.total(prices);
             if (total > Limits.MAX_AMOUNT) {
                 exchange.answer(Response.newBuilder().setRejection(TOO_LARGE));
@@ -193,7 +205,8 @@ final class Baskets {
             Span asked = exchange.view().operation();
             Span reference = FieldReader.spanOf(asked, Checkout.REFERENCE_FIELD_NUMBER);
             long clearCart = FieldReader.integerOf(asked, Checkout.CLEAR_CART_FIELD_NUMBER);
-            return OrderWriter.whole(begin(), basket, prices, reference, clearCart, terms)
+            long clearBought = FieldReader.integerOf(asked, Checkout.CLEAR_BOUGHT_FIELD_NUMBER);
+            return OrderWriter.whole(begin(), basket, prices, reference, clearCart, clearBought, terms)
                     .integer(PricedCheckout.LIMITED_FIELD_NUMBER, prices.terms().limited() ? 1 : 0)
                     .integer(PricedCheckout.PRICED_MS_FIELD_NUMBER, prices.copiedMs());
         }

@@ -15,12 +15,19 @@ final class OrderWriter {
     }
 
     static FieldWriter whole(
-            FieldWriter out, BasketView basket, Lookup.Prices prices, Span reference, long clearCart, Span terms) {
+            FieldWriter out,
+            BasketView basket,
+            Lookup.Prices prices,
+            Span reference,
+            long clearCart,
+            long clearBought,
+            Span terms) {
         return lines(begin(out, basket), Checkout.LINES_FIELD_NUMBER, basket, prices)
                 .span(Checkout.REFERENCE_FIELD_NUMBER, reference)
                 .integer(Checkout.HOLD_S_FIELD_NUMBER, prices.terms().holdSeconds())
                 .integer(Checkout.CLEAR_CART_FIELD_NUMBER, clearCart)
                 .span(Checkout.TERMS_FIELD_NUMBER, terms)
+                .integer(Checkout.CLEAR_BOUGHT_FIELD_NUMBER, clearBought)
                 .end();
     }
 

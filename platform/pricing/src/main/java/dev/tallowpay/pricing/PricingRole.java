@@ -4,6 +4,7 @@ import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Routing;
 import dev.tallowpay.domain.WantedPrices;
+import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
@@ -13,6 +14,7 @@ import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** A pricing-and-cart node. It holds a copy of the catalog and nothing else; what is not its own goes on to the ledger. */
 public final class PricingRole implements Role {
@@ -22,6 +24,7 @@ public final class PricingRole implements Role {
     private final Baskets baskets;
     private final Carts carts;
     private final Assortment assortment;
+    private final RevocationHub revocations;
 
     private PricingRole(Node node, Routing routing, PricingSettings settings) {
         this.node = node;
@@ -30,6 +33,7 @@ public final class PricingRole implements Role {
         baskets = new Baskets(node, catalog, ledger);
         carts = new Carts(catalog);
         assortment = new Assortment(new BarRounds(node, routing));
+        revocations = new RevocationHub(node);
     }
 
     public static Role start(Node node, byte[] clusterSecret) {
@@ -45,7 +49,7 @@ public final class PricingRole implements Role {
                 // The caller has heard of a new shard before this node.
                 done.accept(new Reply.Refused(Cause.UNAVAILABLE));
             } else if (call.context().flow() == Flow.PRICE_FEED) {
-                done.accept(Reply.Answer.of(role.catalog.lend(call.shard(), call.as(WantedPrices.parser()))));
+                role.feed(call, done);
             } else {
                 attempts.call(call, new RetiredKeys(call.context(), done));
             }
@@ -54,10 +58,19 @@ public final class PricingRole implements Role {
         return role;
     }
 
+    private void feed(Call call, Consumer<Reply> done) {
+        WantedPrices wanted = call.as(WantedPrices.parser());
+        if (wanted.hasRevocations()) {
+            revocations.answer(call, wanted.getRevocations(), done);
+        } else {
+            done.accept(Reply.Answer.of(catalog.lend(call.shard(), wanted)));
+        }
+    }
+
     private void handle(Exchange exchange) {
         Request.OperationCase operation = exchange.view().operationCase();
         switch (operation) {
-            case QUOTE -> baskets.quote(exchange);
+            case QUOTE, SHOW_PRODUCT -> baskets.quote(exchange);
             case CHECKOUT, OFFERED_CHECKOUT -> baskets.checkout(exchange);
             case SET_PRICE -> assortment.put(exchange);
             case REMOVE_PRODUCT -> assortment.remove(exchange);
@@ -74,6 +87,7 @@ public final class PricingRole implements Role {
                     CAPTURE,
                     VOID_HOLD,
                     TOP_UP,
+                    REVOKE,
                     PAYOUT,
                     READ_ACCOUNT,
                     READ_ORDER,

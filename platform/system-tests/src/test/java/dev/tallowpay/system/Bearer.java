@@ -19,7 +19,11 @@ final class Bearer implements AutoCloseable {
     private final String token;
 
     Bearer(Cluster cluster, String subject) {
-        token = cluster.token(subject, Duration.ofHours(1));
+        this(cluster.token(subject, Duration.ofHours(1)), cluster);
+    }
+
+    Bearer(String token, Cluster cluster) {
+        this.token = token;
         HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         http = (cluster.topology().tls() ? client.sslContext(cluster.clientTls()) : client).build();
     }
@@ -35,7 +39,11 @@ final class Bearer implements AutoCloseable {
     }
 
     CompletableFuture<Answer> read(Slot gateway) {
-        return send(HttpRequest.newBuilder(gateway.url().resolve("/v1/account")));
+        return read(gateway, "/v1/account");
+    }
+
+    CompletableFuture<Answer> read(Slot gateway, String path) {
+        return send(HttpRequest.newBuilder(gateway.url().resolve(path)));
     }
 
     CompletableFuture<Answer> post(URI gateway, String path, String key, String body) {

@@ -88,6 +88,12 @@ class OpenApiTest {
         caller.twice(409, MERCHANT, "POST /v1/refunds", "too much", order + ",\"amount\":2501}");
         caller.twice(201, "operator:o", "POST /v1/top-ups", "top-up", "{\"shopper\":\"ann\",\"amount\":5}");
         Eventually.until("settlement", () -> running.balance(SHOPPER) == 100_000_000 - 2500 + 5);
+        caller.twice(201, "operator:o", "POST /v1/revocations", "revoke", "{\"subject\":\"shopper:thief\"}");
+        caller.expect(400, "operator:o", "POST /v1/revocations", "bad", "{\"subject\":\"thief\"}");
+        caller.expect(403, MERCHANT, "POST /v1/revocations", "bad", "{\"subject\":\"shopper:ann\"}");
+        assertThat(caller.read(SHOPPER, "/v1/merchants/m/products/a"))
+                .isEqualTo("{\"merchant\":\"m\",\"sku\":\"a\",\"price\":1299,\"sold_out\":false}");
+        caller.expect(404, SHOPPER, "GET /v1/merchants/m/products/none", "-", "");
         caller.twice(200, MERCHANT, "PUT /v1/products/dear", "dear", "{\"price\":1000000000}");
     }
 

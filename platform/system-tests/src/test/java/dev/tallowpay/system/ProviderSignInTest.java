@@ -33,7 +33,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -98,6 +100,36 @@ class ProviderSignInTest extends CommandTest {
             Eventually.until("the issuer to be refused", () -> status(gateway, first) == 401);
             assertThat(Cluster.open(d).view().getSpec().getIssuerRemovals()).isOne();
             assertThat(allowedOrigins(gateway, "POST")).isEmpty();
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    @Test
+    void aProvidersTokensCanBeRevokedOrReadOnly() throws Exception {
+        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("k").generate();
+        HttpServer provider = publish(key);
+        Path file = Files.writeString(dir.resolve("t.yaml"), SHAPE + issuers(provider));
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), file.toString())) {
+            URI gateway = cluster.gateway(0).url();
+            String undated = token(key, 3_600);
+            String older = token(key, 3_600, Map.of("iat", Instant.now().getEpochSecond()));
+            Eventually.until("the issuer to be accepted", () -> status(gateway, older) == 200);
+            String id =
+                    clientOf(gateway, undated).accountId().send().orElseThrow().id();
+
+            clientOf(gateway, cluster.control().token("operator:o", Duration.ofHours(1)))
+                    .revoke("shopper:" + id)
+                    .send()
+                    .orElseThrow();
+            String newer = token(key, 3_600, Map.of("iat", Instant.now().getEpochSecond(), "scope", "read"));
+
+            Eventually.until("the revocation to take hold", () -> status(gateway, older) == 401);
+            assertThat(status(gateway, undated)).isEqualTo(401);
+            var reader = clientOf(gateway, newer);
+            assertThat(reader.account().send().outcome()).isEqualTo(Outcome.APPLIED);
+            assertThat(reader.payout("o", 1, "").send().problem().orElseThrow().code())
+                    .isEqualTo("forbidden");
         } finally {
             provider.stop(0);
         }
@@ -172,6 +204,10 @@ class ProviderSignInTest extends CommandTest {
         }
     }
 
+    private static TallowpayClient clientOf(URI gateway, String token) {
+        return new TallowpayClient(ClientSettings.of(List.of(gateway), () -> token));
+    }
+
     private static boolean refuses(URI gateway, String token) {
         try {
             return status(gateway, token) == 401;
@@ -236,10 +272,15 @@ class ProviderSignInTest extends CommandTest {
     }
 
     private static String token(ECKey key, long seconds) throws JOSEException {
+        return token(key, seconds, Map.of());
+    }
+
+    private static String token(ECKey key, long seconds, Map<String, Object> more) throws JOSEException {
         long expiry = Instant.now().getEpochSecond() + seconds;
+        Map<String, Object> claims = new HashMap<>(more);
+        claims.putAll(Map.of("iss", "login", "aud", "shop", "sub", "zoë@example.com", "exp", expiry));
         JWSObject token = new JWSObject(
-                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
-                new Payload(Map.of("iss", "login", "aud", "shop", "sub", "zoë@example.com", "exp", expiry)));
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(), new Payload(claims));
         token.sign(new ECDSASigner(key));
         return token.serialize();
     }

@@ -17,6 +17,7 @@ import dev.tallowpay.domain.ReadAccount;
 import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
+import dev.tallowpay.domain.Revocation;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.StockChange;
 import dev.tallowpay.domain.TopUp;
@@ -130,6 +131,14 @@ final class Calls {
         return by(operator, key)
                 .setTopUp(
                         TopUp.newBuilder().setShopper(Party.SHOPPER.id(shopper)).setAmount(amount));
+    }
+
+    static Request.Builder revoke(String operator, String key, String subject) {
+        return by(operator, key).setRevoke(Revocation.newBuilder().setSubject(subject));
+    }
+
+    static Request.Builder show(String merchant, String sku) {
+        return by("shopper:browser", "").setShowProduct(basket(merchant, sku, 1));
     }
 
     static Request.Builder account(String subject) {

@@ -190,9 +190,6 @@ class TopUpTest {
     }
 
     private static Reply topUp(World world, String operator, String key, String shopper) {
-        List<Reply> replies = new ArrayList<>();
-        world.sendAndAwaitCredit(0, Calls.topUp(operator, key, shopper, AMOUNT), World.BUDGET, replies::add);
-        world.time.runUntil(() -> !replies.isEmpty());
-        return replies.getFirst();
+        return world.attemptAndAwaitCredit(Calls.topUp(operator, key, shopper, AMOUNT));
     }
 }

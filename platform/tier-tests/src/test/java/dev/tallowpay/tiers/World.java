@@ -86,6 +86,7 @@ final class World implements AutoCloseable {
     private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
     private final Map<Enum<?>, Integer> served = new HashMap<>();
     private final CreditWait credits;
+    private final Map<Host, Integer> pricingOfGateways = new HashMap<>();
     final Map<ObjectRef, byte[]> archive = new ConcurrentHashMap<>();
     private final boolean sealsLag;
     private Roster roster;
@@ -165,6 +166,13 @@ final class World implements AutoCloseable {
         return Shard.START_MS + time.elapsedMillis();
     }
 
+    /** Another gateway, all of whose calls go to one pricing node. */
+    FakeNode addGateway(int pricingNode) {
+        var node = new FakeNode(this, slots(Tier.GATEWAY, 1).getFirst(), new Host(time), new PrometheusRegistry());
+        pricingOfGateways.put(node.loop(), pricingNode);
+        return node;
+    }
+
     Roster roster() {
         return roster;
     }
@@ -239,6 +247,13 @@ final class World implements AutoCloseable {
         });
     }
 
+    Reply attemptAndAwaitCredit(Request.Builder request) {
+        List<Reply> replies = new ArrayList<>();
+        sendAndAwaitCredit(0, request, BUDGET, replies::add);
+        time.runUntil(() -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
     Reply attempt(int pricingNode, Request.Builder request) {
         List<Reply> replies = new ArrayList<>();
         send(pricingNode, request, BUDGET, replies::add);
@@ -274,7 +289,8 @@ final class World implements AutoCloseable {
             return;
         }
         if (tier == Tier.PRICING) {
-            network.call(from, pricing.get(call.shard() % pricing.size()).host(), call, done);
+            int node = pricingOfGateways.getOrDefault(from, call.shard() % pricing.size());
+            network.call(from, pricing.get(node).host(), call, done);
             return;
         }
         List<Member> running =

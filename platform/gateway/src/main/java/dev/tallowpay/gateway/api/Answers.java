@@ -63,11 +63,11 @@ final class Answers {
         return faulted(bad.problem, bad.detail, effect, _ -> {});
     }
 
-    /** In place of an answer that would show an account to a token which has expired since the request came. */
-    Outbound withheld(Effect effect) {
-        String detail = "the token expired while the request waited; send it again with a new one";
-        return to(Problem.EXPIRED_TOKEN.because(detail), Effect.READ)
-                .with(Header.OUTCOME, effect.writes() ? UNKNOWN : null);
+    /** In place of an answer that would show an account to a token which has expired or been revoked since the request came. */
+    Outbound withheld(Problem ended, Effect effect) {
+        String detail = "the token " + (ended == Problem.EXPIRED_TOKEN ? "expired" : "was revoked")
+                + " while the request waited; send it again with a new one";
+        return to(ended.because(detail), Effect.READ).with(Header.OUTCOME, effect.writes() ? UNKNOWN : null);
     }
 
     Outbound to(Verdict verdict, String caller, Effect effect) {

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Verdict;
@@ -54,6 +55,8 @@ public final class Api implements RequestHandler {
     public static final Duration MAX_BUDGET = Duration.ofSeconds(30);
 
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
+    private static final String UNHEARD =
+            "this gateway has just started, and has yet to hear whether the token is revoked";
     private static final byte[] OPEN_API = readOpenApi();
 
     private final EdgeLink edge;
@@ -62,6 +65,7 @@ public final class Api implements RequestHandler {
     private final Authenticator tokens;
     private final Cors cors;
     private final Features features;
+    private final RevocationCopy revocations;
     private final Quotas quotas;
     private final Sampler sampler;
     private final Supplier<FleetView> fleet;
@@ -81,6 +85,7 @@ public final class Api implements RequestHandler {
                 () -> null,
                 Cors.OFF,
                 new Features(),
+                new RevocationCopy(),
                 new Quotas(),
                 new Traffic(),
                 () -> FleetView.ALONE,
@@ -95,6 +100,7 @@ public final class Api implements RequestHandler {
             Supplier<@Nullable ProviderTokens> providers,
             Cors cors,
             Features features,
+            RevocationCopy revocations,
             Quotas quotas,
             Traffic traffic,
             Supplier<FleetView> fleet,
@@ -105,13 +111,14 @@ public final class Api implements RequestHandler {
         this.tokens = new Authenticator(keys, providers, clock);
         this.cors = cors;
         this.features = features;
+        this.revocations = revocations;
         this.quotas = quotas;
         this.sampler = traffic.newSampler(random);
         this.fleet = fleet;
         this.edge = edge;
         this.clock = clock;
         OfferSeals seals = new OfferSeals(keys);
-        this.attempts = new AttemptReader(keys, new OfferedCheckouts(seals, features), placement, random);
+        this.attempts = new AttemptReader(keys, features, new OfferedCheckouts(seals, features), placement, random);
         this.offers = new OfferMaker(seals, answers, random);
         this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
@@ -286,7 +293,11 @@ public final class Api implements RequestHandler {
         Duration wait = Paging.longestWait(opened.target());
         features.require(Features.MARKETPLACE, "the feed");
         Deadline until = LongPolls.end(opened.inbound(), wait, opened.head().deadline(), exchange.tokenEnds());
-        edge.readFeed(attempt, until, verdict -> exchange.endUntimed(exchange.word(verdict)));
+        RevocationCopy.Watch watch = exchange.watchToken(attempt);
+        edge.readFeed(attempt, until, verdict -> {
+            watch.end();
+            exchange.endUntimed(exchange.word(verdict));
+        });
     }
 
     /** Null if the request is to be read. */
@@ -382,8 +393,14 @@ public final class Api implements RequestHandler {
 
         void proceed(Check token) throws BadRequest {
             switch (token) {
+                case Valid valid
+                when revocations.isRevoked(valid.subject(), valid.issuedAtS()) ->
+                    throw Problem.INVALID_TOKEN.because("the token has been revoked");
+                case Valid valid
+                when !revocations.knows(valid.subject()) ->
+                    proceed(new Undecided(Cause.UNAVAILABLE, UNHEARD, 0, valid.subject()));
                 case Valid valid -> {
-                    exchange.tokenExpiresAtMillis = valid.expiresAtMillis();
+                    exchange.token = valid;
                     long now = clock.nanos();
                     AttemptReader.Opened opened = attempts.open(request, target, valid, deadline, number, now);
                     exchange.sample =
@@ -443,7 +460,10 @@ public final class Api implements RequestHandler {
         OfferBodies.@Nullable Draft draft;
         Crowds.@Nullable Crowd crowd;
         Sampler.@Nullable Sample sample;
-        long tokenExpiresAtMillis;
+
+        @Nullable
+        Valid token;
+
         boolean stale;
         boolean tellsClock;
 
@@ -466,10 +486,20 @@ public final class Api implements RequestHandler {
         /** A write that came in time is told its own result, however late. Only a removal's has more than that. */
         private Outbound word(Verdict verdict) {
             boolean showsAccount = !effect.writes() || route == Route.REMOVE_FROM_CART;
-            if (showsAccount && verdict.reply() instanceof Reply.Answer && tokenLifeMillis() <= 0) {
-                return answers.withheld(effect);
+            Problem ended = showsAccount && verdict.reply() instanceof Reply.Answer ? endOfToken() : null;
+            if (ended != null) {
+                return answers.withheld(ended, effect);
             }
             return draft == null ? answers.to(verdict, caller, effect) : offers.answer(draft, verdict);
+        }
+
+        /** Null if it is still good. */
+        private @Nullable Problem endOfToken() {
+            Valid valid = requireNonNull(token);
+            if (revocations.isRevoked(valid.subject(), valid.issuedAtS())) {
+                return Problem.INVALID_TOKEN;
+            }
+            return tokenLifeMillis() <= 0 ? Problem.EXPIRED_TOKEN : null;
         }
 
         /** Or the end of the longest wait, if that is sooner. */
@@ -479,7 +509,13 @@ public final class Api implements RequestHandler {
         }
 
         private long tokenLifeMillis() {
-            return tokenExpiresAtMillis - System.currentTimeMillis();
+            return requireNonNull(token).expiresAtMillis() - System.currentTimeMillis();
+        }
+
+        /** A revocation ends the wait as if the caller had given it up, and {@link #word} then refuses. */
+        RevocationCopy.Watch watchToken(Attempt attempt) {
+            Valid valid = requireNonNull(token);
+            return revocations.watch(valid.subject(), valid.issuedAtS(), attempt.cancellation()::endInput);
         }
 
         /** The wait is no latency, so the request is timed up to its first page. */
@@ -489,7 +525,9 @@ public final class Api implements RequestHandler {
             if (sample != null) {
                 sample.answered(first.reply() instanceof Reply.Answer ? 200 : 503, tookNanos);
             }
+            RevocationCopy.Watch watch = watchToken(attempt);
             edge.awaitEvents(attempt, first, until, last -> {
+                watch.end();
                 Outbound answer = word(last);
                 metrics.answered(route, answer.status(), tookNanos);
                 send(answer);

@@ -25,13 +25,20 @@ import org.jspecify.annotations.Nullable;
 /** Turns a routed request into an attempt: whether its caller may ask, for what, and by when. */
 final class AttemptReader {
     private final Hashes hashes;
+    private final Features features;
     private final OfferedCheckouts offers;
     private final Supplier<Placement> placement;
     private final RandomGenerator random;
     private final FieldWriter writer = new FieldWriter();
 
-    AttemptReader(TokenKeys keys, OfferedCheckouts offers, Supplier<Placement> placement, RandomGenerator random) {
+    AttemptReader(
+            TokenKeys keys,
+            Features features,
+            OfferedCheckouts offers,
+            Supplier<Placement> placement,
+            RandomGenerator random) {
         this.offers = offers;
+        this.features = features;
         this.hashes = new Hashes(keys.salt());
         this.placement = placement;
         this.random = random;
@@ -72,6 +79,10 @@ final class AttemptReader {
         if (!route.permits(party)) {
             throw Problem.FORBIDDEN.because("the token is a " + party.name().toLowerCase(Locale.ROOT)
                     + "'s, which may not " + route.method + " " + route.template);
+        }
+        if (token.readOnly() && route.changesAnything()) {
+            throw Problem.FORBIDDEN.because(
+                    "the token's scope is read, so it may not " + route.method + " " + route.template);
         }
         Envelope.checkUnconditional(inbound, route.write());
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
@@ -120,8 +131,11 @@ final class AttemptReader {
         if (built.hasReadOrder() && Party.of(opened.subject()) == Party.OPERATOR) {
             built = Request.newBuilder().setReadAnyOrder(built.getReadOrder()).build();
         }
-        if (built.hasFund()) {
-            offers.requireInForce();
+        if (built.hasFund()
+                || built.hasRevoke()
+                || built.hasShowProduct()
+                || built.getCheckout().getClearBought()) {
+            features.require(Features.MARKETPLACE, "this request");
         }
         Operation asked = Operation.of(built);
         Operation sent = built.hasCheckout() && offers.concern(built.getCheckout())

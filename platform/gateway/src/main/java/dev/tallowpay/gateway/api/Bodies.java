@@ -9,6 +9,7 @@ import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Payout;
 import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Requests;
+import dev.tallowpay.domain.Revocation;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.StockChange;
 import dev.tallowpay.domain.TopUp;
@@ -35,6 +36,7 @@ final class Bodies {
     private static final Names PRICE = new Names("price", "hold_s");
     private static final Names REFUND = new Names("order_id", "amount", "reference");
     private static final Names TOP_UP = new Names("shopper", "amount", "reference");
+    private static final Names REVOCATION = new Names("subject");
     private static final Names PAYOUT = new Names("operator", "amount", "reference");
 
     private Bodies() {}
@@ -68,10 +70,20 @@ final class Bodies {
                         throw Problem.INVALID_FIELD.because("offer is empty");
                     }
                 }
-                default -> checkout.setClearCart(json.flag(name));
+                default -> clearing(json, checkout);
             }
         }
         return checkout.setBasket(basket).build();
+    }
+
+    private static void clearing(JsonReader json, Checkout.Builder checkout) throws MalformedJson, BadRequest {
+        if (!json.hasString()) {
+            checkout.setClearCart(json.flag("clear_cart"));
+        } else if (json.string("clear_cart").equals("bought")) {
+            checkout.setClearBought(true);
+        } else {
+            throw Problem.INVALID_FIELD.because("clear_cart must be \"bought\", true or false");
+        }
     }
 
     static Item item(JsonReader json) throws MalformedJson, BadRequest {
@@ -140,6 +152,14 @@ final class Bodies {
         Payout.Builder payout = Payout.newBuilder();
         payment(json, PAYOUT, payout::setOperator, payout::setAmount, payout::setReference);
         return payout;
+    }
+
+    static Revocation.Builder revocation(JsonReader json) throws MalformedJson, BadRequest {
+        Revocation.Builder revocation = Revocation.newBuilder();
+        for (Members member = json.object(BODY, REVOCATION); member.next(); ) {
+            revocation.setSubject(json.string(member.name()));
+        }
+        return revocation;
     }
 
     private static void payment(

@@ -141,6 +141,10 @@ final class JsonReader {
         return cursor.string();
     }
 
+    boolean hasString() throws MalformedJson {
+        return cursor.peek() == Kind.STRING;
+    }
+
     boolean flag(String what) throws MalformedJson, BadRequest {
         boolean set = cursor.takeLiteral("true");
         if (!set && !cursor.takeLiteral("false")) {

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import dev.tallowpay.domain.ProductList;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.gateway.json.JsonWriter;
+import dev.tallowpay.store.api.v4.Offer;
 import dev.tallowpay.store.api.v4.Product;
 
 /** The JSON of a merchant's products. */
@@ -41,5 +42,16 @@ final class Listings {
         json.endArray();
         json.member("next", Paging.cursorAfter(page.getNext()));
         json.member("more", page.getFound().getMore());
+    }
+
+    /** For anybody, so without the stock. */
+    static void shown(JsonWriter json, Offer product) {
+        json.member("merchant", product.getMerchant())
+                .member("sku", product.getSku())
+                .member("price", product.getPrice())
+                .member("sold_out", product.getSoldOut());
+        if (product.getHoldS() > 0) {
+            json.member("hold_s", product.getHoldS());
+        }
     }
 }

@@ -39,10 +39,6 @@ final class OfferedCheckouts {
         return !asked.getOffer().isEmpty() || features.requiresOffers();
     }
 
-    void requireInForce() throws BadRequest {
-        features.require(Features.MARKETPLACE, "offers");
-    }
-
     Operation inPlaceOf(Checkout asked, String subject, String key) throws BadRequest {
         if (asked.getOffer().isEmpty()) {
             if (!features.has(Features.MARKETPLACE)) {
@@ -50,7 +46,7 @@ final class OfferedCheckouts {
             }
             return barred(asked.getBasket().getMerchant(), asked.getExpectedTotal(), Rejection.Reason.OFFER_REQUIRED);
         }
-        requireInForce();
+        features.require(Features.MARKETPLACE, "offers");
         Unsealed unsealed = seals.unseal(asked.getOffer());
         if (unsealed == null) {
             throw Problem.INVALID_OFFER.because(NOT_GENUINE);

@@ -19,6 +19,7 @@ record Operation(byte[] bytes, String merchant, int lines) {
         return switch (request.getOperationCase()) {
             case CHECKOUT -> request.getCheckout().getBasket().getMerchant();
             case QUOTE -> request.getQuote().getMerchant();
+            case SHOW_PRODUCT -> request.getShowProduct().getMerchant();
             case ADD_TO_CART -> request.getAddToCart().getMerchant();
             case REMOVE_FROM_CART -> request.getRemoveFromCart().getMerchant();
             default -> "";

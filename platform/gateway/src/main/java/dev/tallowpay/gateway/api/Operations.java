@@ -2,8 +2,10 @@ package dev.tallowpay.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Capture;
 import dev.tallowpay.domain.CartLine;
+import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.OrderRef;
 import dev.tallowpay.domain.ProductRef;
@@ -65,6 +67,11 @@ final class Operations {
             case VOID_HOLD -> request.setVoidHold(OrderRef.newBuilder().setOrderId(target.segment(0)));
             case FUND -> request.setFund(OfferBodies.funding(body).setOrderId(target.segment(0)));
             case TOP_UP -> request.setTopUp(JsonReader.parse(body, Bodies::topUp));
+            case REVOKE -> request.setRevoke(JsonReader.parse(body, Bodies::revocation));
+            case SHOW_PRODUCT ->
+                request.setShowProduct(Basket.newBuilder()
+                        .setMerchant(target.segment(0))
+                        .addItems(Item.newBuilder().setSku(target.segment(1)).setQuantity(1)));
             case PAYOUT -> request.setPayout(JsonReader.parse(body, Bodies::payout));
             case READ_ORDER -> request.setReadOrder(OrderRef.newBuilder().setOrderId(target.segment(0)));
             case READ_ACCOUNT -> request.setReadAccount(ReadAccount.getDefaultInstance());

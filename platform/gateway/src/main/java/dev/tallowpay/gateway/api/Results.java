@@ -25,7 +25,7 @@ final class Results {
 
     static int status(Response response) {
         return switch (response.getResultCase()) {
-            case REFUNDED, TOPPED_UP, PAID_OUT, CAPTURED, VOIDED, FUNDED -> 201;
+            case REVOKED, REFUNDED, TOPPED_UP, PAID_OUT, CAPTURED, VOIDED, FUNDED -> 201;
             default -> 200;
         };
     }
@@ -58,10 +58,9 @@ final class Results {
                 json.member("shopper", response.getToppedUp().getShopper());
                 json.member("amount", response.getToppedUp().getAmount());
                 reference(json, response.getToppedUp().getReference());
-                if (response.getCreditLost()) {
-                    json.member("credit_lost", true);
-                }
             }
+            case REVOKED -> json.member("subject", response.getRevoked().getSubject());
+            case SHOWN -> Listings.shown(json, response.getShown());
             case PAID_OUT -> {
                 json.member("operator", response.getPaidOut().getOperator());
                 json.member("amount", response.getPaidOut().getAmount());
@@ -90,6 +89,9 @@ final class Results {
             case KEY_STATE -> keyState(json, response);
             case RECEIPT, DECLINE, REJECTION, CREDIT_ARRIVED, WATCHED, RESULT_NOT_SET ->
                 throw new IllegalArgumentException(response.getResultCase() + " is not worded here");
+        }
+        if (response.getCreditLost()) {
+            json.member(response.hasRevoked() ? "lost" : "credit_lost", true);
         }
         requestId(json, response.getRequestId());
         return json.finish();

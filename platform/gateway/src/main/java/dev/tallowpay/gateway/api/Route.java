@@ -32,6 +32,8 @@ enum Route {
     FUND("POST", "/v1/orders/{order_id}/fund", OperationCase.FUND),
     PAYOUT("POST", "/v1/payouts", OperationCase.PAYOUT),
     TOP_UP("POST", "/v1/top-ups", OperationCase.TOP_UP),
+    REVOKE("POST", "/v1/revocations", OperationCase.REVOKE),
+    SHOW_PRODUCT("GET", "/v1/merchants/{merchant}/products/{sku}", OperationCase.SHOW_PRODUCT),
     READ_ACCOUNT("GET", "/v1/account", OperationCase.READ_ACCOUNT),
     READ_ORDER("GET", "/v1/orders/{order_id}", OperationCase.READ_ORDER),
     LIST_ORDERS("GET", "/v1/orders", OperationCase.LIST_ORDERS, "after", "limit", "order"),
@@ -92,5 +94,10 @@ enum Route {
     /** Whether answers carry an {@code Outcome}. */
     boolean write() {
         return keyed || this == CLOSE_KEY;
+    }
+
+    /** Whether a token that can only read is refused. */
+    boolean changesAnything() {
+        return write() || this == MAKE_OFFER;
     }
 }

@@ -28,14 +28,22 @@ public final class TokenMint {
      * @throws IllegalArgumentException if no gateway would accept the subject
      */
     public String mint(String subject, Instant expiry) {
+        return mint(subject, Instant.now(), expiry, false);
+    }
+
+    public String mint(String subject, Instant issue, Instant expiry, boolean readOnly) {
         String fault = Requests.subjectFault(subject);
         if (fault != null) {
             throw new IllegalArgumentException(fault);
         }
-        byte[] claims = json.begin()
+        json.begin()
                 .member("sub", subject)
                 .member("exp", expiry.getEpochSecond())
-                .finish();
+                .member("iat", issue.getEpochSecond());
+        if (readOnly) {
+            json.member("scope", TokenVerifier.Valid.READ);
+        }
+        byte[] claims = json.finish();
         String signed = HEADER + "." + BASE64.encodeToString(claims);
         return signed + "." + BASE64.encodeToString(mac.doFinal(signed.getBytes(UTF_8)));
     }

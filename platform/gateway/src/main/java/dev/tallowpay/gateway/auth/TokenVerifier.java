@@ -24,8 +24,27 @@ public final class TokenVerifier {
     /** What a token amounts to. */
     public sealed interface Check {}
 
-    /** The token is good, and speaks for this subject until that Unix time. */
-    public record Valid(String subject, int keyVersion, long expiresAtMillis) implements Check {}
+    /**
+     * The token is good, and speaks for this subject until that Unix time.
+     *
+     * @param issuedAtS 0 if it does not say
+     */
+    public record Valid(String subject, int keyVersion, long expiresAtMillis, long issuedAtS, boolean readOnly)
+            implements Check {
+        /** The one scope that means anything here. */
+        public static final String READ = "read";
+
+        private static final long MOST_SKEW_S = 60;
+
+        public Valid(String subject, int keyVersion, long expiresAtMillis) {
+            this(subject, keyVersion, expiresAtMillis, 0, false);
+        }
+
+        /** An iat in the future, such as one in milliseconds, would outlast every revocation. It counts as none. */
+        public static long issuedAtS(double iat, double nowSeconds) {
+            return iat > 0 && iat <= nowSeconds + MOST_SKEW_S ? (long) iat : 0;
+        }
+    }
 
     /** The same, found only after a wait for its provider's keys, or through a pause. All who waited hear so together. */
     public record Delayed(Valid valid) implements Check {}
@@ -48,7 +67,7 @@ public final class TokenVerifier {
             @Nullable String claimed) implements Check {}
 
     private static final Names HEADER = new Names("alg", "crit");
-    private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud");
+    private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud", "iat", "scope");
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
     private static final Base64.Decoder DECODER = Base64.getUrlDecoder();
     private static final int SIGNATURE_CHARS = 43;
@@ -156,6 +175,8 @@ public final class TokenVerifier {
         @Nullable String subject = null;
         double expiry = Double.NaN;
         double notBefore = 0;
+        double issuedAt = 0;
+        boolean readOnly = false;
         boolean forUs = true;
         JsonCursor claims = open(text, start, end);
         while (claims.nextMember()) {
@@ -164,6 +185,8 @@ public final class TokenVerifier {
                 case "exp" -> expiry = seconds(claims);
                 case "nbf" -> notBefore = seconds(claims);
                 case "aud" -> forUs = namesUs(claims);
+                case "iat" -> issuedAt = seconds(claims);
+                case "scope" -> readOnly = Valid.READ.equals(string(claims));
                 default -> claims.skip();
             }
         }
@@ -182,7 +205,12 @@ public final class TokenVerifier {
             return new Expired();
         }
         return nowSeconds >= notBefore
-                ? new Valid(subject, keyVersion, (long) Math.ceil(expiry * 1000))
+                ? new Valid(
+                        subject,
+                        keyVersion,
+                        (long) Math.ceil(expiry * 1000),
+                        Valid.issuedAtS(issuedAt, nowSeconds),
+                        readOnly)
                 : new Invalid("the token is not valid yet");
     }
 

@@ -205,7 +205,8 @@ final class Checker {
         List<SigningKey> candidates = token.candidates(fetch.keys());
         for (SigningKey key : candidates) {
             if (key.signed(token.jwt())) {
-                Valid valid = new Valid(token.subject(), tokenKey, token.expiresAtMillis());
+                Valid valid = new Valid(
+                        token.subject(), tokenKey, token.expiresAtMillis(), token.issuedAtS(), token.readOnly());
                 firstCame.remove(job.digest());
                 cache.add(job.digest(), valid, key);
                 return valid;

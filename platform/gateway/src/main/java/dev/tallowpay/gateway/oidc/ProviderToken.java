@@ -10,6 +10,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** A token whose header and claims are in order. Its signature and expiry are yet to be checked. */
-record ProviderToken(SignedJWT jwt, Issuer issuer, String subject, long expiresAtMillis) {
+record ProviderToken(
+        SignedJWT jwt, Issuer issuer, String subject, long expiresAtMillis, long issuedAtS, boolean readOnly) {
     /** Why a token is no good, in words for its caller. */
     static final class Rejected extends Exception {
         private static final long serialVersionUID = 1;
@@ -61,7 +63,10 @@ record ProviderToken(SignedJWT jwt, Issuer issuer, String subject, long expiresA
                 throw new Rejected("the token is not valid yet");
             }
             String subject = Party.valueOf(issuer.role().name()).subject(AccountIds.of(issuer.accountNamespace(), sub));
-            return new ProviderToken(jwt, issuer, subject, SECONDS.toMillis(exp.longValue()));
+            long issuedAtS =
+                    json.get("iat") instanceof Number iat ? Valid.issuedAtS(iat.doubleValue(), nowMillis / 1000.0) : 0;
+            boolean readOnly = Valid.READ.equals(json.get("scope"));
+            return new ProviderToken(jwt, issuer, subject, SECONDS.toMillis(exp.longValue()), issuedAtS, readOnly);
         } catch (ParseException | RuntimeException malformed) {
             // The parser lets unchecked exceptions out, for JSON's null in place of a header among others.
             throw new Rejected("the token is not a well-formed, signed JWT");

@@ -69,7 +69,8 @@ class TokenVerifierTest {
                 .expirationTime(Date.from(NOW.plusSeconds(1)))
                 .build();
 
-        assertThat(check(fromLibrary(JWSAlgorithm.HS256, claims))).isEqualTo(new Valid("merchant:café", 1, 1_001_000));
+        assertThat(check(fromLibrary(JWSAlgorithm.HS256, claims)))
+                .isEqualTo(new Valid("merchant:café", 1, 1_001_000, 1_000, false));
         assertThat(check(fromLibrary(JWSAlgorithm.HS512, claims))).isInstanceOf(Invalid.class);
         assertThat(check(new PlainJWT(claims).serialize())).isInstanceOf(Invalid.class);
     }
@@ -97,6 +98,21 @@ class TokenVerifierTest {
         Check check = check(signed(HS256, CLAIMS.replace("}", ",\"aud\":" + audience + "}")));
 
         assertThat(check instanceof Valid).isEqualTo(accepted);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "iat":999.9           | 999  | false
+            "iat":1005            | 1005 | false
+            "iat":1000000         | 0    | false
+            "iat":-1              | 0    | false
+            "iat":"999"           | 0    | false
+            "scope":"read"        | 0    | true
+            "scope":"read write"  | 0    | false
+            "scope":["read"]      | 0    | false""")
+    void readsWhenATokenWasIssuedAndWhetherItMayOnlyRead(String claim, long issuedAtS, boolean readOnly) {
+        assertThat(check(signed(HS256, CLAIMS.replace("}", "," + claim + "}"))))
+                .isEqualTo(new Valid("shopper:ann", 1, 2_000_000, issuedAtS, readOnly));
     }
 
     @Test

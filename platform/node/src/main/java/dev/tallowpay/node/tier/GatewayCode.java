@@ -67,11 +67,10 @@ public final class GatewayCode {
                         .withCatchUp(catchUp));
         // Or the first collections would copy all that the start has built, while callers wait.
         System.gc();
-        GatewayRole role = GatewayRole.start(node, settings, tracing.around(edge));
+        GatewayRole role = GatewayRole.start(node, settings, tracing.around(edge), formatAtStart);
         role.limit(access.limits());
         role.features().requireOffers(access.requiresOffers());
         role.drained(drainedAtStart);
-        role.features().useFormat(formatAtStart);
         return new TierCode() {
             @Override
             public Role role() {
@@ -87,7 +86,7 @@ public final class GatewayCode {
             public void takeKeys(ClusterState view) {
                 access.follow(view, role);
                 role.drained(isDrained(view));
-                role.features().useFormat(view.getFormat());
+                role.useFormat(view.getFormat());
                 keys = keysOf(view);
             }
         };

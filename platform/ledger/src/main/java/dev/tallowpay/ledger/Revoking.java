@@ -1,0 +1,39 @@
+package dev.tallowpay.ledger;
+
+import dev.tallowpay.domain.Exchange;
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.SentCredit;
+import dev.tallowpay.domain.Success;
+import dev.tallowpay.rpc.Trusted;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Write;
+import java.util.concurrent.TimeUnit;
+
+/** A revocation is decided under its operator's key, and goes to its subject's shard as a credit would. */
+final class Revoking {
+    private Revoking() {}
+
+    static void revoke(Exchange exchange) {
+        String subject = exchange.request().getRevoke().getSubject();
+        Write write = Write.newBuilder().setRevoke(Party.inStore(subject)).build();
+        exchange.send(
+                exchange.beginWrite(0).fields(Span.of(write.toByteArray())),
+                decided ->
+                        exchange.answer(revoked(exchange, subject, Trusted.parse(Answer.parser(), decided)), decided));
+    }
+
+    private static Success revoked(Exchange exchange, String subject, Answer answer) {
+        long beforeS = answer.getDecision().getApplied().getRevokedBeforeS();
+        SentCredit sent = SentCredit.newBuilder()
+                .setPayer(exchange.view().caller().text())
+                .setPayee(subject)
+                .setSentByMs(answer.getDecision().getReplayed() ? answer.getTimeMs() : 0)
+                .setRevokedBeforeS(beforeS)
+                .setEarlyMs(TimeUnit.SECONDS.toMillis(beforeS) - answer.getTimeMs())
+                .build();
+        return (response, _) -> response.presentSpan(Response.AWAITED_FIELD_NUMBER, Span.of(sent.toByteArray()))
+                .presentSpan(Response.REVOKED_FIELD_NUMBER, exchange.view().operation());
+    }
+}

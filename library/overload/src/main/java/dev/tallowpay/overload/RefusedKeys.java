@@ -41,6 +41,9 @@ public final class RefusedKeys {
     /** Each entry is the top of a hash, {@link #BOOKED} and a time in milliseconds; zero is empty. */
     private final long[] entries;
 
+    /** A bit for each bucket, clear if it holds nothing that counts. These stay in a core's cache, where the entries cannot. */
+    private final long[] occupied;
+
     /** For a server that stands alone. */
     public RefusedKeys(int capacity, Clock clock) {
         this(capacity, clock, (intention, booked, atNanos) -> {});
@@ -57,6 +60,7 @@ public final class RefusedKeys {
         this.clock = clock;
         this.others = others;
         this.entries = new long[capacity];
+        this.occupied = new long[capacity / WAYS / Long.SIZE + 1];
     }
 
     /** Notes a refusal here, and the wait for its slot if it got one. */
@@ -97,6 +101,7 @@ public final class RefusedKeys {
             }
         }
         long at = now + TimeUnit.NANOSECONDS.toMillis(atNanos);
+        occupied[first / WAYS / Long.SIZE] |= bitOf(first);
         entries[victim] = (intention & FINGERPRINT) | flags | (at & (BOOKED - 1));
     }
 
@@ -139,18 +144,28 @@ public final class RefusedKeys {
     }
 
     private int find(long intention) {
-        int at = placeOf(intention);
-        return at >= 0 && ageMillis(entries[at], nowMillis()) <= LIFETIME_MILLIS ? at : -1;
+        int first = bucket(intention);
+        return (occupied[first / WAYS / Long.SIZE] & bitOf(first)) == 0 ? -1 : search(first, intention);
     }
 
-    private int placeOf(long intention) {
-        int first = bucket(intention);
+    private int search(int first, long intention) {
+        long now = nowMillis();
+        boolean anyCounts = false;
         for (int i = first; i < first + WAYS; i++) {
+            boolean counts = ageMillis(entries[i], now) <= LIFETIME_MILLIS;
             if (matches(entries[i], intention)) {
-                return i;
+                return counts ? i : -1;
             }
+            anyCounts |= counts;
+        }
+        if (!anyCounts) {
+            occupied[first / WAYS / Long.SIZE] &= ~bitOf(first);
         }
         return -1;
+    }
+
+    private static long bitOf(int first) {
+        return 1L << (first / WAYS % Long.SIZE);
     }
 
     private int bucket(long intention) {

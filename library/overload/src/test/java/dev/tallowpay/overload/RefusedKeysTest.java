@@ -45,6 +45,22 @@ class RefusedKeysTest {
     }
 
     @Test
+    void aSearchThatFindsAgedEntriesHidesNeitherALiveOneNorALaterOne() {
+        var oneBucket = new RefusedKeys(4, time);
+        long[] keys = random.longs(4).toArray();
+        oneBucket.add(keys[0], OptionalLong.empty());
+        time.runUntil(50);
+        oneBucket.add(keys[1], OptionalLong.empty());
+        time.runUntil(100);
+        assertThat(Arrays.stream(keys).filter(oneBucket::contains)).containsExactly(keys[1]);
+        assertThat(oneBucket.contains(keys[1])).isTrue();
+        time.runUntil(200);
+        assertThat(Arrays.stream(keys).filter(oneBucket::contains)).isEmpty();
+        oneBucket.learn(keys[2], false, 0);
+        assertThat(Arrays.stream(keys).filter(oneBucket::contains)).containsExactly(keys[2]);
+    }
+
+    @Test
     void whenFullItForgetsTheOldest() {
         random.longs(1 << 18).forEach(hash -> hashes.add(hash, OptionalLong.empty()));
         time.runUntil(5);

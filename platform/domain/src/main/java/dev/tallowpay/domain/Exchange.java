@@ -165,7 +165,7 @@ public record Exchange(
 
     /** Sends a {@link Request} to the subject's shard. The consumer is given the {@link Answer}, and must answer. */
     public void ask(Span subject, byte[] question, Consumer<Span> answered) {
-        send(Placement.slotOf(subject.toByteArray()), question, answered, 0);
+        send(Placement.slotOf(subject.array(), subject.offset(), subject.length()), question, answered, 0);
     }
 
     /** Says that there is no such thing, which old data cannot know. */

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class TextWriter {
     private static final int UUID_CHARS = 36;
     private static final int UUID_BYTES = 16;
+
+    /** Where the two digits of each of a UUID's bytes begin. */
+    private static final int[] PAIRS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+
     private static final int LEAST_BASE64_CHARS = 16;
     private static final boolean[] IN_BASE64 = new boolean[256];
 
@@ -46,20 +50,15 @@ final class TextWriter {
             return null;
         }
         byte[] bytes = new byte[UUID_BYTES];
-        for (int at = 0, digits = 0; at < UUID_CHARS; at++) {
-            int c = charAt(text, at);
-            if (at == 8 || at == 13 || at == 18 || at == 23) {
-                if (c != '-') {
-                    return null;
-                }
-            } else if (DIGITS[c] >= 0) {
-                bytes[digits / 2] = (byte) (bytes[digits / 2] << 4 | DIGITS[c]);
-                digits++;
-            } else {
-                return null;
-            }
+        int all = 0;
+        for (int i = 0; i < UUID_BYTES; i++) {
+            int pair = DIGITS[charAt(text, PAIRS[i])] << 4 | DIGITS[charAt(text, PAIRS[i] + 1)];
+            bytes[i] = (byte) pair;
+            all |= pair;
         }
-        return bytes;
+        boolean dashed =
+                charAt(text, 8) == '-' && charAt(text, 13) == '-' && charAt(text, 18) == '-' && charAt(text, 23) == '-';
+        return dashed && all >= 0 ? bytes : null;
     }
 
     private static boolean isBase64(Span text) {

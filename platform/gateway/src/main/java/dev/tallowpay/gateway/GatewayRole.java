@@ -10,6 +10,7 @@ import dev.tallowpay.gateway.api.ApiMetrics;
 import dev.tallowpay.gateway.api.Cors;
 import dev.tallowpay.gateway.api.EdgeLink;
 import dev.tallowpay.gateway.api.Features;
+import dev.tallowpay.gateway.api.Stages;
 import dev.tallowpay.gateway.callers.Quotas;
 import dev.tallowpay.gateway.callers.Traffic;
 import dev.tallowpay.gateway.health.Health;
@@ -79,6 +80,7 @@ public final class GatewayRole implements Role {
                     health::view,
                     placement::get,
                     link.waitingIn(waits).readingIn(feed),
+                    new Stages(loop),
                     loop.roughClock(),
                     metrics);
         };

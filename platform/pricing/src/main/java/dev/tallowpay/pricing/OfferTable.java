@@ -41,13 +41,15 @@ final class OfferTable {
 
     /** Null if any is missing. */
     Lookup.@Nullable Prices find(BasketView basket, long asOf, long copiedMs) {
-        long[] each = new long[basket.lines().size()];
+        Span[] names = new Span[basket.lines().size()];
+        for (int i = 0; i < names.length; i++) {
+            names[i] = basket.product(i);
+        }
+        long[] each = prices.getAll(names);
         Terms terms = Terms.NONE;
         for (int i = 0; i < each.length; i++) {
-            Span name = basket.product(i);
-            each[i] = prices.get(name);
             if (each[i] == NO_PLAIN_PRICE) {
-                Offer offer = withTerms.getOrDefault(name.text(), Offer.getDefaultInstance());
+                Offer offer = withTerms.getOrDefault(names[i].text(), Offer.getDefaultInstance());
                 each[i] = offer.getPrice();
                 terms = terms.with(offer);
             }

@@ -67,9 +67,24 @@ final class PriceTable {
     }
 
     long get(Span name) {
-        SipHash.Digest digest = hash.of(name);
-        int at = find(digest.first(), digest.second());
-        return at < 0 ? ABSENT : words[at + 1] & PRICE_MASK;
+        return getAll(name)[0];
+    }
+
+    /** Each look-up misses the cache. With all names hashed first, the processor waits for them together. */
+    long[] getAll(Span... names) {
+        var digests = new SipHash.Digest[names.length];
+        for (int i = 0; i < names.length; i++) {
+            digests[i] = hash.of(names[i]);
+        }
+        long[] prices = new long[names.length];
+        for (int i = 0; i < names.length; i++) {
+            prices[i] = words[home(digests[i].first()) + 1];
+        }
+        for (int i = 0; i < names.length; i++) {
+            int at = prices[i] == 0 ? -1 : find(digests[i].first(), digests[i].second());
+            prices[i] = at < 0 ? ABSENT : words[at + 1] & PRICE_MASK;
+        }
+        return prices;
     }
 
     /** @param admit whether to add the product if it is not held; one that is held is always updated */

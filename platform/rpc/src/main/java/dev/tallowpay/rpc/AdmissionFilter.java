@@ -49,7 +49,7 @@ final class AdmissionFilter implements Service {
     @Override
     public void call(Call call, Consumer<Reply> done) {
         CallContext context = call.context();
-        long now = node.loop().nanos();
+        long now = node.loop().renewClock();
         if (!context.flow().live() || context.deadline().expiredAt(now) || crossedHandover(context, now)) {
             start(call, done, now);
             return;

@@ -21,6 +21,11 @@ public interface Loop extends Clock, Executor {
         return this;
     }
 
+    /** {@link #nanos}, from which {@link #roughClock} then goes on. Only for the loop's own thread. */
+    default long renewClock() {
+        return nanos();
+    }
+
     /** Whether more time may have passed since that instant than {@link #nanos} shows, as when a virtual machine was paused. */
     default boolean missedTimeSince(long instant) {
         return false;

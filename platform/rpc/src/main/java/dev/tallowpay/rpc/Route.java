@@ -98,7 +98,7 @@ final class Route implements Service {
 
     @Override
     public void call(Call call, Consumer<Reply> done) {
-        long now = loop.nanos();
+        long now = loop.renewClock();
         if (call.context().deadline().expiredAt(now)
                 || call.context().feedback().outlasted(links.standstills())) {
             done.accept(new Reply.Refused(Cause.EXPIRED));

@@ -124,6 +124,12 @@ final class TurnLoop implements Loop {
     }
 
     @Override
+    public long renewClock() {
+        roughClock.expire();
+        return roughClock.nanos();
+    }
+
+    @Override
     public boolean missedTimeSince(long instant) {
         return suspensions.anySince(instant) || standstills.anySince(instant);
     }

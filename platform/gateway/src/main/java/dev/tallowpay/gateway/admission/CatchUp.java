@@ -27,6 +27,7 @@ final class CatchUp implements Triage {
     private static final int LEAST_ASKS = 8;
 
     private final Clock clock;
+    private final Clock roughClock;
     private final LongSupplier previousPoll;
     private final Lateness lateness;
     private long askedAt;
@@ -34,9 +35,10 @@ final class CatchUp implements Triage {
     private int lateAsks;
 
     /** See {@link dev.tallowpay.rpc.Loop#previousPoll}. */
-    CatchUp(Clock clock, LongSupplier previousPoll) {
+    CatchUp(Clock clock, Clock roughClock, LongSupplier previousPoll) {
         long now = clock.nanos();
         this.clock = clock;
+        this.roughClock = roughClock;
         this.previousPoll = previousPoll;
         this.lateness = new Lateness(now);
         this.askedAt = now;
@@ -51,7 +53,7 @@ final class CatchUp implements Triage {
     /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */
     @Override
     public boolean dismisses(long arrivedAt, Deadline deadline) {
-        long now = clock.nanos();
+        long now = roughClock.nanos();
         return deadline.expiredAt(now - GRACE_NANOS) || !lateness.reads(now - arrivedAt, now);
     }
 

@@ -166,7 +166,7 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void submit(Attempt attempt, Consumer<Verdict> done) {
         Head head = attempt.head();
-        long now = loop.nanos();
+        long now = loop.renewClock();
         clock.stopAt(now);
         way.metrics()
                 .arrived(
@@ -174,12 +174,15 @@ public final class CoordinatedEdge implements Edge {
                         controller.submit(
                                 new Forwarding(way, attempt, input.isBehind(now - head.arrivedAt(), now), done)));
         clock.release();
-        pumpSoon();
+        if (controller.hasWaiting(head.kind())) {
+            pumpSoon();
+        }
     }
 
     @Override
     public boolean turnAway(Head head, Consumer<Verdict> done) {
-        clock.stopAt(loop.nanos());
+        // Whatever passes here on an old reading meets the real clock when it is submitted.
+        clock.stopAt(loop.roughClock().nanos());
         Cause cause = causeToTurnAway(head);
         AdmissionController.Refusal refusal =
                 cause == null ? null : controller.turnAway(head, Forwarding.reasonOf(cause));
@@ -209,7 +212,7 @@ public final class CoordinatedEdge implements Edge {
 
     @Override
     public Triage triage(Loop reader) {
-        return new CatchUp(reader, reader::previousPoll);
+        return new CatchUp(reader, reader.roughClock(), reader::previousPoll);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.admission.Job;
@@ -30,13 +31,21 @@ final class Forwarding implements Job {
      */
     record Way(
             StillClock clock,
+            Clock roughClock,
             Service pricing,
             CreditWait credits,
             WorkObserver observer,
             EdgeMetrics metrics,
             Runnable onRefusal) {
         Way(Node node, StillClock clock, EdgeMetrics metrics, Runnable onRefusal) {
-            this(clock, node.dependency(Tier.PRICING), new CreditWait(node), node.observer(), metrics, onRefusal);
+            this(
+                    clock,
+                    node.loop().roughClock(),
+                    node.dependency(Tier.PRICING),
+                    new CreditWait(node),
+                    node.observer(),
+                    metrics,
+                    onRefusal);
         }
     }
 
@@ -164,7 +173,9 @@ final class Forwarding implements Job {
                 }
                 case NO_HISTORY -> done.accept(new Verdict(answer, send.postponed(landedAt)));
                 case NONE -> {
+                    way.clock.stopAt(way.roughClock.nanos());
                     send.answered(landedAt, Responses.replayed(answer));
+                    way.clock.release();
                     if (CreditWait.isNeededBy(answer)) {
                         send.callsAgain();
                         way.credits.await(answer, context, this::credited);

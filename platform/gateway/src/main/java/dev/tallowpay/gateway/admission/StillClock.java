@@ -6,14 +6,16 @@ import dev.tallowpay.overload.Clock;
 final class StillClock implements Clock {
     private final Clock real;
     private boolean stopped;
-    private long stoppedAt;
+    private long latest;
 
     StillClock(Clock real) {
         this.real = real;
+        this.latest = real.nanos();
     }
 
+    /** Or at a later time that it has shown already. */
     void stopAt(long now) {
-        stoppedAt = now;
+        latest = now - latest > 0 ? now : latest;
         stopped = true;
     }
 
@@ -23,6 +25,9 @@ final class StillClock implements Clock {
 
     @Override
     public long nanos() {
-        return stopped ? stoppedAt : real.nanos();
+        if (!stopped) {
+            latest = real.nanos();
+        }
+        return latest;
     }
 }

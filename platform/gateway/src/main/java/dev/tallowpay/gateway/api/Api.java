@@ -7,6 +7,7 @@ import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.api.Stages.Stage;
 import dev.tallowpay.gateway.auth.OfferSeals;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
@@ -60,6 +61,7 @@ public final class Api implements RequestHandler {
     private static final byte[] OPEN_API = readOpenApi();
 
     private final EdgeLink edge;
+    private final Stages stages;
     private final Clock clock;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Authenticator tokens;
@@ -91,6 +93,7 @@ public final class Api implements RequestHandler {
                 () -> FleetView.ALONE,
                 placement,
                 edge,
+                new Stages(null),
                 clock,
                 metrics);
     }
@@ -106,6 +109,7 @@ public final class Api implements RequestHandler {
             Supplier<FleetView> fleet,
             Supplier<Placement> placement,
             EdgeLink edge,
+            Stages stages,
             Clock clock,
             ApiMetrics metrics) {
         this.tokens = new Authenticator(keys, providers, clock);
@@ -116,6 +120,7 @@ public final class Api implements RequestHandler {
         this.sampler = traffic.newSampler(random);
         this.fleet = fleet;
         this.edge = edge;
+        this.stages = stages;
         this.clock = clock;
         OfferSeals seals = new OfferSeals(keys);
         this.attempts = new AttemptReader(keys, features, new OfferedCheckouts(seals, features), placement, random);
@@ -127,6 +132,11 @@ public final class Api implements RequestHandler {
     @Override
     public FleetView fleet() {
         return fleet.get();
+    }
+
+    @Override
+    public void hurry() {
+        stages.finish();
     }
 
     @Override
@@ -195,6 +205,7 @@ public final class Api implements RequestHandler {
 
     @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
+        stages.makeRoom();
         Target target = Target.match(request);
         Exchange exchange = new Exchange(request, target == null ? null : target.route(), respond);
         boolean read = request.methodIs("GET") || request.methodIs("HEAD");
@@ -249,16 +260,12 @@ public final class Api implements RequestHandler {
             return;
         }
         exchange.crowd = crowd;
-        Authentication authentication = new Authentication(request, target, deadline, number, exchange);
-        Check token = tokens.check(request, deadline, authentication);
-        if (token != null) {
-            authentication.proceed(token);
-        }
+        new Reading(request, target, deadline, number, exchange).goTo(Stage.TOKEN);
     }
 
-    private void submit(AttemptReader.Opened opened, Exchange exchange) throws BadRequest {
+    /** Null if it is no attempt, or the edge has refused it by its head. */
+    private @Nullable Attempt read(AttemptReader.Opened opened, Exchange exchange) throws BadRequest {
         Route route = opened.target().route();
-        Inbound request = opened.inbound();
         exchange.caller = route.flow == Flow.ACCOUNT ? opened.subject() : "";
         exchange.tellsClock = Began.needsClock(opened.head());
         exchange.draft = opened.draft();
@@ -267,15 +274,19 @@ public final class Api implements RequestHandler {
         }
         if (route == Route.READ_FEED) {
             readFeed(opened, exchange);
-            return;
+            return null;
         }
         if (route == Route.READ_ORDER && Party.of(opened.subject()) == Party.OPERATOR) {
             features.require(Features.MARKETPLACE, "an operator's read of an order");
         }
-        if (edge.turnAway(opened.head(), exchange)) {
-            return;
-        }
-        Attempt attempt = attempts.read(opened, requireNonNull(exchange.requestId));
+        return edge.turnAway(opened.head(), exchange)
+                ? null
+                : attempts.read(opened, requireNonNull(exchange.requestId));
+    }
+
+    private void submit(AttemptReader.Opened opened, Attempt attempt, Exchange exchange) throws BadRequest {
+        Route route = opened.target().route();
+        Inbound request = opened.inbound();
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
         Duration wait = route.waits() ? Paging.longestWait(opened.target()) : Duration.ZERO;
         if (wait.isPositive()) {
@@ -361,20 +372,60 @@ public final class Api implements RequestHandler {
         }
     }
 
-    /** A request between the sight of its token and the word on it, which for a provider's may come in a later turn. */
-    private final class Authentication implements Consumer<Check> {
+    /** A request on its way from its token to the edge. The word on a provider's token may come in a later turn. */
+    private final class Reading implements Consumer<Check>, Runnable {
         private final Inbound request;
         private final Target target;
         private final Deadline deadline;
         private final int number;
         private final Exchange exchange;
+        private Stage stage = Stage.TOKEN;
+        private @Nullable Check checked;
+        private AttemptReader.@Nullable Opened opened;
+        private @Nullable Attempt attempt;
 
-        Authentication(Inbound request, Target target, Deadline deadline, int number, Exchange exchange) {
+        Reading(Inbound request, Target target, Deadline deadline, int number, Exchange exchange) {
             this.request = request;
             this.target = target;
             this.deadline = deadline;
             this.number = number;
             this.exchange = exchange;
+        }
+
+        void goTo(Stage next) {
+            stage = next;
+            stages.add(next, this);
+        }
+
+        @Override
+        public void run() {
+            try {
+                switch (stage) {
+                    case TOKEN -> checkToken();
+                    case HEAD -> proceed(requireNonNull(checked));
+                    case BODY -> readBody();
+                    default -> submit(requireNonNull(opened), requireNonNull(attempt), exchange);
+                }
+            } catch (BadRequest bad) {
+                exchange.end(answers.to(bad, exchange.effect));
+            } catch (RuntimeException bug) {
+                request.dropConnectionFor(bug);
+            }
+        }
+
+        private void checkToken() throws BadRequest {
+            Check token = tokens.check(request, deadline, this);
+            if (token != null) {
+                checked = token;
+                goTo(Stage.HEAD);
+            }
+        }
+
+        private void readBody() throws BadRequest {
+            attempt = read(requireNonNull(opened), exchange);
+            if (attempt != null) {
+                goTo(Stage.ADMISSION);
+            }
         }
 
         @Override
@@ -384,14 +435,11 @@ public final class Api implements RequestHandler {
             if (!(token instanceof Delayed)) {
                 request.notReadyBefore(request.readyAt() + clock.nanos() - exchange.startedAt);
             }
-            try {
-                proceed(token);
-            } catch (BadRequest bad) {
-                exchange.end(answers.to(bad, exchange.effect));
-            }
+            checked = token;
+            goTo(Stage.HEAD);
         }
 
-        void proceed(Check token) throws BadRequest {
+        private void proceed(Check token) throws BadRequest {
             switch (token) {
                 case Valid valid
                 when revocations.isRevoked(valid.subject(), valid.issuedAtS()) ->
@@ -402,7 +450,7 @@ public final class Api implements RequestHandler {
                 case Valid valid -> {
                     exchange.token = valid;
                     long now = clock.nanos();
-                    AttemptReader.Opened opened = attempts.open(request, target, valid, deadline, number, now);
+                    opened = attempts.open(request, target, valid, deadline, number, now);
                     exchange.sample =
                             sampler.offer(valid.subject(), opened.head().shard(), now);
                     long overLimit = quotas.take(valid.subject(), now);
@@ -411,7 +459,8 @@ public final class Api implements RequestHandler {
                         return;
                     }
                     boolean beingShed = exchange.crowd != null && exchange.crowd.isBeingShed(now);
-                    submit(beingShed ? opened.leavingSlotsToOthers() : opened, exchange);
+                    opened = beingShed ? opened.leavingSlotsToOthers() : opened;
+                    goTo(Stage.BODY);
                 }
                 case Delayed delayed -> proceed(delayed.valid());
                 case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
@@ -444,7 +493,7 @@ public final class Api implements RequestHandler {
     }
 
     /** What every answer needs from its request. */
-    private final class Exchange implements Consumer<Verdict> {
+    private final class Exchange implements Consumer<Verdict>, Runnable {
         final @Nullable Route route;
         final Effect effect;
         final @Nullable AsciiString origin;
@@ -466,6 +515,8 @@ public final class Api implements RequestHandler {
 
         boolean stale;
         boolean tellsClock;
+        private @Nullable Verdict heard;
+        private @Nullable Outbound worded;
 
         Exchange(Inbound request, @Nullable Route route, Consumer<Outbound> respond) {
             this.effect = Effect.of(request, route);
@@ -476,11 +527,26 @@ public final class Api implements RequestHandler {
 
         @Override
         public void accept(Verdict verdict) {
+            heard = verdict;
+            stages.add(Stage.WORDING, this);
+        }
+
+        @Override
+        public void run() {
+            if (worded == null) {
+                take(requireNonNull(heard));
+            } else {
+                end(worded);
+            }
+        }
+
+        private void take(Verdict verdict) {
             edge.triage().heard(verdict);
             if (!stale) {
                 crowds.ended(requireNonNull(route).flow, crowd, verdict);
             }
-            end(word(verdict));
+            worded = word(verdict);
+            stages.add(Stage.ANSWER, this);
         }
 
         /** A write that came in time is told its own result, however late. Only a removal's has more than that. */

@@ -100,12 +100,11 @@ final class Results {
     /** Most answers are a {@link Receipt}, so it is read where it lies. */
     static byte[] receipt(JsonWriter json, Span receipt, Span requestId) {
         json.begin()
-                .member(
-                        "order_id",
-                        FieldReader.spanOf(receipt, Receipt.ORDER_ID_FIELD_NUMBER)
-                                .text())
+                .member("order_id", FieldReader.spanOf(receipt, Receipt.ORDER_ID_FIELD_NUMBER))
                 .member("total", FieldReader.integerOf(receipt, Receipt.TOTAL_FIELD_NUMBER));
-        requestId(json, requestId.text());
+        if (requestId.length() > 0) {
+            json.member("request_id", requestId);
+        }
         return json.finish();
     }
 

@@ -1,12 +1,9 @@
 package dev.tallowpay.gateway.api;
 
-import dev.tallowpay.gateway.bytes.Words;
-import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.json.JsonCursor;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
-import io.netty.util.AsciiString;
 
 /**
  * Guesses whose request it is, for a small part of what checking its token and parsing its body cost. A guess only decides
@@ -24,10 +21,8 @@ final class Senders {
 
     /** By the end of the token's signature, which nobody else knows. */
     long callerOf(Inbound request) {
-        AsciiString token = request.header(Header.AUTHORIZATION);
-        return token == null || token.length() < Long.BYTES
-                ? 0
-                : Hashes.extend(seed, Words.at(token.array(), token.arrayOffset() + token.length() - Long.BYTES));
+        long end = request.tokenEnd();
+        return end == 0 ? 0 : Hashes.extend(seed, end);
     }
 
     long merchantOf(Inbound request) {

@@ -1,17 +1,15 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.gateway.bytes.Words;
 import dev.tallowpay.rpc.Trace;
 import io.netty.util.AsciiString;
-import java.util.stream.IntStream;
 
 /** Reads the W3C header: a version, a trace's id, a parent's id and flags, in lower-case hexadecimal with dashes between. */
 final class TraceParent {
     private static final int CHARS = 55;
     private static final int SAMPLED = 1;
 
-    private static final long[] DIGITS = IntStream.range(0, 256)
-            .mapToLong(c -> "0123456789abcdef".indexOf(c))
-            .toArray();
+    private static final long SIX_ZEROS = 0x303030303030L;
 
     private TraceParent() {}
 
@@ -23,14 +21,14 @@ final class TraceParent {
             return Trace.NONE;
         }
         // Each part is short enough that a wrong digit, and only that, makes it negative.
-        long version = hex(text, at, 2);
-        long first = hex(text, at + 3, 8);
-        long second = hex(text, at + 11, 8);
-        long third = hex(text, at + 19, 8);
-        long fourth = hex(text, at + 27, 8);
-        long parentHigh = hex(text, at + 36, 8);
-        long parentLow = hex(text, at + 44, 8);
-        long flags = hex(text, at + 53, 2);
+        long version = pair(text, at);
+        long first = Words.hex(Words.at(text, at + 3));
+        long second = Words.hex(Words.at(text, at + 11));
+        long third = Words.hex(Words.at(text, at + 19));
+        long fourth = Words.hex(Words.at(text, at + 27));
+        long parentHigh = Words.hex(Words.at(text, at + 36));
+        long parentLow = Words.hex(Words.at(text, at + 44));
+        long flags = pair(text, at + 53);
         long parent = (flags & SAMPLED) != 0 ? (parentHigh << Integer.SIZE) | parentLow : Trace.NOT_SAMPLED;
         // Later versions may add fields; version ff is reserved.
         boolean ends = header.length() == CHARS || (version > 0 && text[at + CHARS] == '-');
@@ -42,11 +40,7 @@ final class TraceParent {
                 : Trace.NONE;
     }
 
-    private static long hex(byte[] text, int start, int digits) {
-        long value = 0;
-        for (int i = start; i < start + digits; i++) {
-            value = (value << 4) | DIGITS[text[i] & 0xff];
-        }
-        return value;
+    private static long pair(byte[] text, int start) {
+        return Words.hex(SIX_ZEROS | (text[start] & 0xffL) << 48 | (long) text[start + 1] << 56);
     }
 }

@@ -8,27 +8,40 @@ import java.nio.ByteOrder;
 public final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final long TOP_BITS = EACH_BYTE << 7;
+
     private Words() {}
 
     public static long at(byte[] bytes, int index) {
         return (long) LONGS.get(bytes, index);
     }
 
-    /** Whether the text has these bytes at that index. For names of a few bytes, {@code Arrays.equals} takes several times as long. */
-    public static boolean match(byte[] text, int index, byte[] name) {
-        if (name.length < Long.BYTES) {
-            int differences = 0;
-            for (int i = 0; i < name.length; i++) {
-                differences |= text[index + i] ^ name[i];
-            }
-            return differences == 0;
+    /** Whether any byte is no printable ASCII. Only such a byte sets a top bit when 32 is taken from it or 1 added. */
+    public static boolean hasUnprintable(long word) {
+        return ((word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & TOP_BITS) != 0;
+    }
+
+    public static boolean has(long word, char ascii) {
+        long zeroWhereEqual = word ^ (ascii * EACH_BYTE);
+        return ((zeroWhereEqual - EACH_BYTE) & ~zeroWhereEqual & TOP_BITS) != 0;
+    }
+
+    /** The value of eight hexadecimal digits in lower case; negative if the word is anything else. */
+    public static long hex(long word) {
+        long digits = atLeast(word, '0') & ~atLeast(word, '9' + 1);
+        long letters = atLeast(word, 'a') & ~atLeast(word, 'f' + 1);
+        if (((digits | letters) & ~word) != TOP_BITS) {
+            return -1;
         }
-        // The last word may overlap the one before it.
-        int last = name.length - Long.BYTES;
-        long differences = at(text, index + last) ^ at(name, last);
-        for (int i = 0; i < last; i += Long.BYTES) {
-            differences |= at(text, index + i) ^ at(name, i);
-        }
-        return differences == 0;
+        long nibbles = Long.reverseBytes((word & (0x0f * EACH_BYTE)) + 9 * (letters >>> 7));
+        long pairs = (nibbles | nibbles >>> 4) & 0x00ff00ff00ff00ffL;
+        long fours = (pairs | pairs >>> 8) & 0x0000ffff0000ffffL;
+        return (fours | fours >>> 16) & 0xffffffffL;
+    }
+
+    /** The top bit of each byte whose other seven are so much or more. */
+    private static long atLeast(long word, int least) {
+        return ((word | TOP_BITS) - least * EACH_BYTE) & TOP_BITS;
     }
 }

@@ -45,7 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean lingering;
     private boolean proxied;
     private boolean shared;
-    private int tokenHash;
+    private long tokenEnd;
 
     private int inProgress;
     private long activeIn;
@@ -107,6 +107,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         intake.onReadComplete();
         context.fireChannelReadComplete();
         if (intake.waitedNanos() > BEHIND_NANOS) {
+            all.handler().hurry();
             flush();
         }
         all.enforceHeldLimit();
@@ -205,11 +206,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** A request's headers have come. */
     void enrol(Inbound request) {
         proxied = request.proxied();
-        int earlier = tokenHash;
-        CharSequence token = request.header(Header.AUTHORIZATION);
-        tokenHash = token == null ? earlier : token.hashCode();
+        long earlier = tokenEnd;
+        tokenEnd = request.tokenEnd() == 0 ? earlier : request.tokenEnd();
         // A proxy that does not say so still shows by mixing its callers.
-        shared = proxied || (earlier != 0 && earlier != tokenHash);
+        shared = proxied || (earlier != 0 && earlier != tokenEnd);
     }
 
     /** Whether its latest request looked like a proxy's or a server's. A device's token changes too, but seldom. */
@@ -355,6 +355,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     boolean lingering() {
         return lingering;
+    }
+
+    /** As if a handler of its pipeline had thrown that. Any thread may call this. */
+    void fail(RuntimeException bug) {
+        execute(() -> channel.pipeline().fireExceptionCaught(bug));
     }
 
     /** Closes the socket without waiting for any handler's goodbye. */

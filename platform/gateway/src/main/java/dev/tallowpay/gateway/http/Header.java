@@ -1,6 +1,6 @@
 package dev.tallowpay.gateway.http;
 
-import dev.tallowpay.gateway.bytes.Words;
+import dev.tallowpay.gateway.bytes.Literal;
 import dev.tallowpay.gateway.http2.HeaderEncoder;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
@@ -67,9 +67,13 @@ public enum Header {
     @SuppressWarnings("ImmutableEnumChecker") // Its bytes are never changed.
     final HeaderEncoder.Name http2;
 
+    @SuppressWarnings("ImmutableEnumChecker") // Likewise.
+    private final Literal literal;
+
     Header(String spelling) {
         this.spelling = AsciiString.cached(spelling);
         this.lowerCase = this.spelling.toLowerCase();
+        this.literal = new Literal(lowerCase);
         this.http2 = new HeaderEncoder.Name(lowerCase);
     }
 
@@ -87,7 +91,7 @@ public enum Header {
     /** The header of requests that has this name, which is in lower case. */
     static @Nullable Header inRequests(AsciiString name) {
         Header known = name.isEmpty() ? null : BY_SKETCH[sketch(name)];
-        return known != null && isExactly(known.lowerCase, name) ? known : null;
+        return known != null && isExactly(known.literal, name) ? known : null;
     }
 
     /** Differs between any two headers of requests. */
@@ -95,9 +99,9 @@ public enum Header {
         return (name.length() & (SKETCHED - 1)) * SKETCHED + (name.array()[name.arrayOffset()] & (SKETCHED - 1));
     }
 
-    /** Much quicker than {@code equals}, which hashes first. {@code known} must fill its array. */
-    static boolean isExactly(AsciiString known, AsciiString name) {
-        return name.length() == known.length() && Words.match(name.array(), name.arrayOffset(), known.array());
+    /** Much quicker than {@code equals}, which hashes first. */
+    static boolean isExactly(Literal known, AsciiString name) {
+        return name.length() == known.length() && known.isAt(name.array(), name.arrayOffset());
     }
 
     @Override

@@ -198,12 +198,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
                 HttpResponseStatus.valueOf(answer.status()),
                 headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(answer.body()));
         answer.with(Header.DATE, connection.all().date());
-        for (Header header : Header.ALL) {
-            CharSequence value = answer.header(header);
-            if (value != null) {
-                response.headers().add(header.spelling, value);
-            }
-        }
+        answer.forEachHeader(response.headers(), (lines, header, value) -> lines.add(header.spelling, value));
         response.headers().addInt("Content-Length", answer.body().length);
         ChannelPromise written = connection.promiseFor(answer.body().length);
         if (waiting.isEmpty() && receiving == null && (sawLastRequest || closeAnnounced)) {

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.bytes.Literal;
 import dev.tallowpay.gateway.http.Inbound.Defect;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -9,18 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the fields of one header block into a request. */
 final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
-    private static final AsciiString METHOD = AsciiString.cached(":method");
-    private static final AsciiString PATH = AsciiString.cached(":path");
-    private static final AsciiString SCHEME = AsciiString.cached(":scheme");
-    private static final AsciiString AUTHORITY = AsciiString.cached(":authority");
+    private static final Literal METHOD = new Literal(":method");
+    private static final Literal PATH = new Literal(":path");
+    private static final Literal SCHEME = new Literal(":scheme");
+    private static final Literal AUTHORITY = new Literal(":authority");
+    private static final Literal CONTENT_LENGTH = new Literal(HttpHeaderNames.CONTENT_LENGTH);
+    private static final Literal EXPECT = new Literal(HttpHeaderNames.EXPECT);
+    private static final Literal TE = new Literal(HttpHeaderNames.TE);
 
     /** RFC 9113, 8.2.2. */
-    private static final AsciiString[] OF_HTTP_1_CONNECTIONS = {
-        HttpHeaderNames.CONNECTION,
-        HttpHeaderNames.TRANSFER_ENCODING,
-        HttpHeaderNames.UPGRADE,
-        AsciiString.cached("keep-alive"),
-        AsciiString.cached("proxy-connection")
+    private static final Literal[] OF_HTTP_1_CONNECTIONS = {
+        new Literal(HttpHeaderNames.CONNECTION),
+        new Literal(HttpHeaderNames.TRANSFER_ENCODING),
+        new Literal(HttpHeaderNames.UPGRADE),
+        new Literal("keep-alive"),
+        new Literal("proxy-connection")
     };
 
     private final long arrivedAt;
@@ -65,7 +69,7 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
     }
 
     private void acceptFraming(AsciiString name, AsciiString value) {
-        if (Header.isExactly(HttpHeaderNames.CONTENT_LENGTH, name)) {
+        if (Header.isExactly(CONTENT_LENGTH, name)) {
             malformed |= declaredBodyBytes != Http2Stream.ANY_LENGTH;
             try {
                 declaredBodyBytes = value.parseLong();
@@ -73,12 +77,12 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
             } catch (NumberFormatException e) {
                 malformed = true;
             }
-        } else if (Header.isExactly(HttpHeaderNames.EXPECT, name)) {
+        } else if (Header.isExactly(EXPECT, name)) {
             expectsContinue = HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value);
-        } else if (Header.isExactly(HttpHeaderNames.TE, name)) {
+        } else if (Header.isExactly(TE, name)) {
             malformed |= !HttpHeaderValues.TRAILERS.contentEqualsIgnoreCase(value);
         } else {
-            for (AsciiString forbidden : OF_HTTP_1_CONNECTIONS) {
+            for (Literal forbidden : OF_HTTP_1_CONNECTIONS) {
                 malformed |= Header.isExactly(forbidden, name);
             }
         }

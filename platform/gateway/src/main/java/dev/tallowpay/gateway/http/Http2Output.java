@@ -173,12 +173,7 @@ final class Http2Output {
     private HeaderEncoder fields(Outbound answer) {
         HeaderEncoder fields = fields(answer.status());
         answer.with(Header.DATE, connection.all().date());
-        for (Header header : Header.ALL) {
-            CharSequence value = answer.header(header);
-            if (value != null) {
-                fields.add(header.http2, value);
-            }
-        }
+        answer.forEachHeader(fields, (block, header, value) -> block.add(header.http2, value));
         return fields;
     }
 

@@ -10,16 +10,21 @@ final class Http2Streams {
     private final IntObjectHashMap<Http2Stream> byKey = new IntObjectHashMap<>();
     private final int oddFactor = ThreadLocalRandom.current().nextInt() | 1;
 
+    /** Its body usually comes next. */
+    private @Nullable Http2Stream newest;
+
     @Nullable
     Http2Stream get(int id) {
-        return byKey.get(keyOf(id));
+        return newest != null && newest.id == id ? newest : byKey.get(keyOf(id));
     }
 
     void add(Http2Stream stream) {
+        newest = stream;
         byKey.put(keyOf(stream.id), stream);
     }
 
     void remove(Http2Stream stream) {
+        newest = newest != null && newest.id == stream.id ? null : newest;
         byKey.remove(keyOf(stream.id));
     }
 

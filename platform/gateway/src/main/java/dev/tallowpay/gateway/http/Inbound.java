@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.bytes.Words;
 import dev.tallowpay.overload.Deadline;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
@@ -150,6 +151,14 @@ public final class Inbound {
         return connection instanceof Connection its ? its.source() : 0;
     }
 
+    /** Whatever a request does to its handler must cost its own connection, and no other. */
+    public void dropConnectionFor(RuntimeException bug) {
+        if (!(connection instanceof Connection its)) {
+            throw bug;
+        }
+        its.fail(bug);
+    }
+
     void setAlone(boolean only) {
         alone = only;
     }
@@ -190,6 +199,14 @@ public final class Inbound {
 
     public @Nullable AsciiString header(Header header) {
         return headers[header.ordinal()];
+    }
+
+    /** The last eight bytes of its credentials, which tell one token from another; 0 if it has none so long. */
+    public long tokenEnd() {
+        AsciiString token = header(Header.AUTHORIZATION);
+        return token == null || token.length() < Long.BYTES
+                ? 0
+                : Words.at(token.array(), token.arrayOffset() + token.length() - Long.BYTES);
     }
 
     /** The {@code Idempotency-Key} as it was sent, if it came with white space around it. */

@@ -9,6 +9,9 @@ public interface RequestHandler {
     /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
     void handle(Inbound request, Consumer<Outbound> respond);
 
+    /** Takes the requests that it has been given as far as they can go now, which it would otherwise do by the turn's end. */
+    default void hurry() {}
+
     /** A caller who was busy and has fallen quiet can still be reached. */
     default void linkAlive(long at) {}
 

@@ -10,7 +10,6 @@ public final class Syntax {
     private static final boolean[] LOWER_CASE_TOKEN = setOf("abcdefghijklmnopqrstuvwxyz0123456789!#$%&'*+-.^_`|~");
     private static final boolean[] HOST = setOf(ALPHANUMERIC + "-._~%!$&'()*+,;=:[]");
     private static final int DELETE = 0x7f;
-    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private Syntax() {}
 
@@ -62,16 +61,15 @@ public final class Syntax {
         return true;
     }
 
-    /** Passes over printable ASCII eight bytes at a time. Any other byte sets a top bit when 32 is taken from it or 1 added. */
+    /** Passes over printable ASCII eight bytes at a time. */
     private static int endOfPlainWords(byte[] bytes, int start, int end) {
         int at = start;
-        for (; at + Long.BYTES <= end; at += Long.BYTES) {
-            long word = Words.at(bytes, at);
-            if (((word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & (EACH_BYTE << 7)) != 0) {
-                break;
-            }
+        while (at + Long.BYTES <= end && !Words.hasUnprintable(Words.at(bytes, at))) {
+            at += Long.BYTES;
         }
-        return at;
+        // The last word may overlap the one before it.
+        boolean onlyTailLeft = at > start && at + Long.BYTES > end;
+        return onlyTailLeft && !Words.hasUnprintable(Words.at(bytes, end - Long.BYTES)) ? end : at;
     }
 
     /** No control character or space. Bytes beyond ASCII pass, since that is how people type paths for curl. */

@@ -2,7 +2,7 @@ package dev.tallowpay.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.tallowpay.gateway.bytes.Words;
+import dev.tallowpay.gateway.bytes.Literal;
 
 /**
  * Walks JSON (RFC 8259) in place, strictly, and makes no object but the strings that it is asked for. Setting up a
@@ -93,10 +93,9 @@ public final class JsonCursor {
 
     private String knownName(Names known) throws MalformedJson {
         for (int i = 0; i < known.size(); i++) {
-            byte[] quoted = known.quoted(i);
-            int end = at + quoted.length;
-            if (end <= text.length && text[at + 1] == quoted[1] && Words.match(text, at, quoted)) {
-                at = end;
+            Literal quoted = known.quoted(i);
+            if (quoted.isAt(text, at)) {
+                at += quoted.length();
                 return known.get(i);
             }
         }
@@ -107,6 +106,7 @@ public final class JsonCursor {
     public String string() throws MalformedJson {
         int start = ++at;
         boolean plain = true;
+        at = endOfPlain(text, start);
         for (int next = current(); next != '"'; next = current()) {
             if (next < ' ') {
                 throw malformed();
@@ -116,6 +116,14 @@ public final class JsonCursor {
         }
         int end = at++;
         return plain ? new String(text, start, end - start, ISO_8859_1) : Escapes.decode(text, start, end);
+    }
+
+    private static int endOfPlain(byte[] text, int start) {
+        int end = start;
+        while (end < text.length && text[end] >= ' ' && text[end] != '"' && text[end] != '\\') {
+            end++;
+        }
+        return end;
     }
 
     /** The value of a number, or {@link #NOT_WHOLE} or {@link #TOO_LARGE}. */

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.json;
 
+import dev.tallowpay.gateway.bytes.Words;
+import dev.tallowpay.rpc.wire.Span;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -36,6 +38,25 @@ public final class JsonWriter {
         }
         length += value.length();
         return put('"').put(',');
+    }
+
+    /** The same, for text in UTF-8. */
+    public JsonWriter member(String name, Span value) {
+        if (!isSurelyPlain(value)) {
+            return member(name, value.text());
+        }
+        name(name).put('"').makeRoom(value.length());
+        length = value.copyTo(out, length);
+        return put('"').put(',');
+    }
+
+    private static boolean isSurelyPlain(Span text) {
+        boolean plain = text.length() >= Long.BYTES;
+        for (int at = 0; plain && at < text.length(); at += Long.BYTES) {
+            long word = Words.at(text.array(), text.offset() + Math.min(at, text.length() - Long.BYTES));
+            plain = !(Words.hasUnprintable(word) || Words.has(word, '"') || Words.has(word, '\\'));
+        }
+        return plain;
     }
 
     /** For a string that is known to need no escapes. */

@@ -1,7 +1,6 @@
 package dev.tallowpay.gateway.json;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import dev.tallowpay.gateway.bytes.Literal;
 import java.util.List;
 
 /** The members that a reader expects of an object, spelled out beforehand. Names are ASCII, and need no escapes. */
@@ -9,13 +8,13 @@ public final class Names {
     static final Names NONE = new Names();
 
     private final String[] names;
-    private final byte[][] quoted;
+    private final Literal[] quoted;
 
     public Names(String... names) {
         this.names = names.clone();
         this.quoted = List.of(names).stream()
-                .map(name -> ('"' + name + '"').getBytes(US_ASCII))
-                .toArray(byte[][]::new);
+                .map(name -> new Literal('"' + name + '"'))
+                .toArray(Literal[]::new);
     }
 
     public int size() {
@@ -27,7 +26,13 @@ public final class Names {
     }
 
     /** Negative if it is none of them. */
+    @SuppressWarnings("ReferenceEquality") // A cursor returns these very strings, unless the name had an escape.
     public int indexOf(String name) {
+        for (int same = 0; same < names.length; same++) {
+            if (names[same] == name) {
+                return same;
+            }
+        }
         int index = names.length - 1;
         while (index >= 0 && !names[index].equals(name)) {
             index--;
@@ -35,7 +40,7 @@ public final class Names {
         return index;
     }
 
-    byte[] quoted(int index) {
+    Literal quoted(int index) {
         return quoted[index];
     }
 

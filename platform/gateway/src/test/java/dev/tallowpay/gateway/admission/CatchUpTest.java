@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class CatchUpTest {
     private static final long MILLI = 1_000_000;
 
-    private final CatchUp catchUp = new CatchUp(() -> 0, () -> 0);
+    private final CatchUp catchUp = new CatchUp(() -> 0, () -> 0, () -> 0);
     private boolean wasCutOff;
 
     /** Reads once a millisecond in one long turn, and counts the reads that are answered. */
@@ -40,7 +40,7 @@ class CatchUpTest {
     @Test
     void requestsThatWaitBesideTheBacklogOfACutAreDismissedBeforeTheyAreLate() {
         var now = new AtomicLong();
-        var warm = new CatchUp(now::get, now::get);
+        var warm = new CatchUp(now::get, now::get, now::get);
         LongSupplier read = () -> LongStream.range(0, 5_000)
                 .filter(_ -> !warm.dismisses(now.get() - 30 * MILLI, new Deadline(now.get() + 2_000 * MILLI)))
                 .count();

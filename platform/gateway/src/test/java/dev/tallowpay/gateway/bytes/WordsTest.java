@@ -1,21 +1,26 @@
 package dev.tallowpay.gateway.bytes;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class WordsTest {
     @Test
-    void everyByteOfANameCountsAndNoOther() {
-        byte[] text = "-abcdefghijklmnopqrstuvwxyz-".getBytes(US_ASCII);
-        for (int length = 0; length < text.length; length++) {
-            byte[] name = Arrays.copyOfRange(text, 1, 1 + length);
-            for (int changed = 0; changed < text.length; changed++) {
-                byte[] other = text.clone();
-                other[changed] ^= (byte) 0x80;
-                assertThat(Words.match(other, 1, name)).isEqualTo(changed < 1 || changed > length);
+    void everyByteInEveryPlaceIsJudgedAsItWouldBeAlone() {
+        var random = new SplittableRandom(1);
+        for (int place = 0; place < Long.BYTES; place++) {
+            for (int value = 0; value < 256; value++) {
+                byte[] text = HexFormat.of().toHexDigits(random.nextInt()).getBytes(ISO_8859_1);
+                text[place] = (byte) value;
+                String spelled = new String(text, ISO_8859_1);
+                long word = Words.at(text, 0);
+
+                assertThat(Words.hex(word)).isEqualTo(spelled.matches("[0-9a-f]+") ? Long.parseLong(spelled, 16) : -1);
+                assertThat(Words.hasUnprintable(word)).isEqualTo(value < ' ' || value > '~');
+                assertThat(Words.has(word, '"')).isEqualTo(value == '"');
             }
         }
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Mutations;
+import dev.tallowpay.rpc.wire.Span;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** Holds our reader and writer against Jackson, which wrote the first answers of releases up to 0.3.0. */
 class JsonTest {
@@ -31,6 +33,22 @@ class JsonTest {
             Call.CHECKOUT,
             " {\"a\" : [ true, false, null, [], {}, -0, 0.5, -1.25e+3, 7E-2, 9223372036854775807 ]\r\n}\t",
             "[\"caf\u00e9 \ud83d\ude00\", \"\\u00e9\\ud83d\\ude00\\\"\\\\\\/\\b\\f\\n\\r\\t\", {\"\\u0061\":1}]");
+
+    @Test
+    void textInPlaceIsWrittenAsItsStringIs() {
+        var json = new JsonWriter();
+        for (String odd : new String[] {"", "x", "\"", "\\", "\n", "\u007f", "é", "😀"}) {
+            for (int before = 0; before < 20; before++) {
+                for (int after = 0; after < 10; after++) {
+                    String text = "a".repeat(before) + odd + "b".repeat(after);
+                    assertThat(json.begin()
+                                    .member("m", Span.of("_" + text).skip(1))
+                                    .finish())
+                            .isEqualTo(json.begin().member("m", text).finish());
+                }
+            }
+        }
+    }
 
     @Property(tries = 100_000, seed = "1")
     void readsWhatJacksonReadsAndNothingElse(@ForAll Random random) {

@@ -1,0 +1,46 @@
+package dev.tallowpay.gateway.bytes;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
+
+/** A name that every request is searched for. Up to 16 bytes are compared as two words, several times as fast as by a loop. */
+public final class Literal {
+    private final byte[] bytes;
+    private final int length;
+    private final long firstWord;
+    private final long firstMask;
+
+    /** It may overlap the first. */
+    private final long lastWord;
+
+    public Literal(CharSequence ascii) {
+        bytes = ascii.toString().getBytes(US_ASCII);
+        length = bytes.length;
+        firstWord = Words.at(Arrays.copyOf(bytes, Long.BYTES), 0);
+        firstMask = length < Long.BYTES ? (1L << (Byte.SIZE * length)) - 1 : -1;
+        lastWord = length > Long.BYTES ? Words.at(bytes, length - Long.BYTES) : 0;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** Whether the text has it at that index. */
+    public boolean isAt(byte[] text, int index) {
+        if (text.length - index < Math.max(length, Long.BYTES)) {
+            return text.length - index >= length && isWhollyAt(text, index);
+        }
+        if ((Words.at(text, index) & firstMask) != firstWord) {
+            return false;
+        }
+        if (length > 2 * Long.BYTES) {
+            return isWhollyAt(text, index);
+        }
+        return length <= Long.BYTES || Words.at(text, index + length - Long.BYTES) == lastWord;
+    }
+
+    private boolean isWhollyAt(byte[] text, int index) {
+        return Arrays.equals(text, index, index + length, bytes, 0, length);
+    }
+}

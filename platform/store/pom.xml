@@ -78,7 +78,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
       <plugin>
-        <!-- The converter is checked against the model, and the tiers' simulations need the prompt history. -->
+        <!-- The converter is checked against the model, and the tiers' simulations need these histories. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -88,6 +88,7 @@
             <configuration>
               <includes>
                 <include>dev/tallowpay/store/state/PromptHistory*</include>
+                <include>dev/tallowpay/store/state/LaggingHistory*</include>
                 <include>dev/tallowpay/store/model/*</include>
               </includes>
               <!-- Maven looks for this jar even in a build that skips the tests. -->

@@ -10,6 +10,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
@@ -140,8 +141,9 @@ public final class FeedReaders {
 
         void call() {
             CallContext given = first.context();
-            CallContext context =
-                    CallContext.of(Flow.EVENT_WAIT, deadline(), given.trace()).withTokenKey(given.tokenKey());
+            CallContext context = CallContext.of(
+                            Flow.EVENT_WAIT, deadline(), empty == null ? given.trace() : Trace.NONE)
+                    .withTokenKey(given.tokenKey());
             pricing.call(new Call(context, first.shard(), request), reply -> {
                 endCall(context.feedback().queuedNanos());
                 take(reply);

@@ -36,6 +36,8 @@ class GrowthTest extends CommandTest {
             Cluster control = FormatSample.migrated(sample, d);
             List<Order> orders;
             long takings;
+            FeedFollower feed = new FeedFollower(2);
+            FeedFollower tooFar = new FeedFollower(1);
             try (TestCluster cluster = TestCluster.up(control)) {
                 Cluster beforeTheGrowth = Cluster.open(d);
                 killOnceItSays("slots to hand over", "apply", "--dir", d, "--topology", grown);
@@ -47,16 +49,26 @@ class GrowthTest extends CommandTest {
                 StoredFormatTest.assertSameAnswers(cluster, sample);
 
                 long before = Shoppers.merchantsHave(cluster);
-                orders = growOnceMoreUnderLoad(cluster, grown);
+                try (var _ = feed.follow(cluster)) {
+                    orders = growOnceMoreUnderLoad(cluster, grown);
+                }
                 takings = before + orders.size();
                 assertCharged(cluster, orders, takings);
+                assertThat(feed.assertHasAllOf(cluster)).isGreaterThan(orders.size());
                 tallowpay("backup", "--dir", d, "--out", dir.resolve("backup")).ok();
+                new Order(-Shoppers.MERCHANTS).settle(cluster);
+                Eventually.until("a sale after the backup", () -> Shoppers.merchantsHave(cluster) == takings + 1);
+                tooFar.readToTheEnd(cluster);
                 tallowpay("down", "--dir", d).ok();
             }
             tallowpay("restore", "--from", dir.resolve("backup"), "--dir", dir.resolve("new"))
                     .ok();
             try (TestCluster restored = TestCluster.up(Cluster.open(dir.resolve("new")))) {
                 assertCharged(restored, orders, takings);
+                new Order(-2 * Shoppers.MERCHANTS).settle(restored);
+                Eventually.until("a sale after the restore", () -> Shoppers.merchantsHave(restored) == takings + 1);
+                feed.assertHasAllOf(restored);
+                assertThat(tooFar.status(restored)).isEqualTo(400);
             }
         }
     }

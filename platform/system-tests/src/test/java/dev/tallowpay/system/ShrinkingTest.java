@@ -42,8 +42,10 @@ class ShrinkingTest extends CommandTest {
         Path d = dir.resolve("d");
         Files.createDirectory(dir.resolve("archive"));
         List<Order> orders;
+        FeedFollower feed = new FeedFollower(1);
         try (TestCluster cluster = TestCluster.up(d, shape(2).toString());
-                Shoppers shoppers = new Shoppers(cluster, Duration.ofMillis(200))) {
+                Shoppers shoppers = new Shoppers(cluster, Duration.ofMillis(200));
+                var following = feed.follow(cluster)) {
             Cluster control = cluster.control();
             cluster.write(MERCHANT, "PUT /v1/products/hat", "hat", "{\"price\": 10, \"stock\": 5, \"hold_s\": 3600}");
             setPriceOfTea(cluster, 3);
@@ -96,6 +98,8 @@ class ShrinkingTest extends CommandTest {
                             .asInt())
                     .isEqualTo(4);
             Eventually.until("the rest to come back", () -> cluster.balance(SHOPPER) == 100_000_000 - 7);
+            following.close();
+            assertThat(feed.assertHasAllOf(cluster)).isEqualTo(orders.size() + 4);
             Instant done = Instant.now();
             backUp();
             Eventually.until("the archive to have it all", () -> lastCut().isAfter(done));
@@ -113,6 +117,8 @@ class ShrinkingTest extends CommandTest {
             restart(cluster.control(), replicasOf(cluster.control(), 0));
             assertCharged(cluster, orders);
             assertThat(buyAHat(cluster, "third").status()).isEqualTo(201);
+            assertThat(feed.assertHasAllOf(cluster)).isEqualTo(orders.size() + 5);
+            assertThat(new FeedFollower(3).assertHasAllOf(cluster)).isEqualTo(orders.size() + 5);
         }
     }
 

@@ -126,6 +126,7 @@ class StoredFormatTest {
                         .mapToLong(event -> event.required("change").asLong())
                         .sum())
                 .isEqualTo(cluster.balance(MERCHANT));
+        assertThat(new FeedFollower(1).assertHasAllOf(cluster, "m1")).isGreaterThan(NEW_ORDERS + 1);
     }
 
     private static List<JsonNode> events(TestCluster cluster) {

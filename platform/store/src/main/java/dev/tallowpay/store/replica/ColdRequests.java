@@ -150,10 +150,11 @@ final class ColdRequests {
         lanes.values().forEach(lane -> lane.diskWait().tick(lane.fetchers().busyThread()));
     }
 
-    /** Whether the disk has lately kept a lane waiting for long. The archive is as slow for any other leader. */
+    /** Whether the disk has lately kept a lane waiting for long. The archive is as slow for any other leader, and the feed waits for it too. */
     boolean diskIsSlow() {
         return lanes.entrySet().stream()
                 .anyMatch(lane -> lane.getKey() != Lane.ARCHIVE
+                        && lane.getKey() != Lane.FEED
                         && lane.getValue().diskWait().lately());
     }
 

@@ -145,6 +145,17 @@ class ArchiveSilenceTest {
         assertThat(keptOut).containsExactly("hung");
     }
 
+    /** Or its reader would drive the leadership from one replica to the next. */
+    @Test
+    void aPageOfTheFeedThatWaitsIsNeitherKeptOutNorASlowDisk() {
+        Read read = begin("feed", 30_000, Fetch.Kind.FEED);
+        read.begun.join();
+        run(5_000);
+
+        assertThat(cold.diskIsSlow()).isFalse();
+        assertThat(keptOut).isEmpty();
+    }
+
     private Read ask(String merchant, int deadlineMillis) {
         Read read = begin(merchant, deadlineMillis);
         read.begun.join();
@@ -152,11 +163,15 @@ class ArchiveSilenceTest {
     }
 
     private Read begin(String merchant, int deadlineMillis) {
+        return begin(merchant, deadlineMillis, Fetch.Kind.ARCHIVED);
+    }
+
+    private Read begin(String merchant, int deadlineMillis, Fetch.Kind kind) {
         Read read = new Read();
         reads.add(read);
         var context = CallContext.of(Flow.ACCOUNT, Deadline.after(Duration.ofMillis(deadlineMillis), time), Trace.NONE);
         var request = new Request(new Call(context, 0, merchant.getBytes(StandardCharsets.UTF_8)), replies::add);
-        cold.await(request, false, List.of(new Fetch(Fetch.Kind.ARCHIVED, read::run)), _ -> {});
+        cold.await(request, false, List.of(new Fetch(kind, read::run)), _ -> {});
         return read;
     }
 

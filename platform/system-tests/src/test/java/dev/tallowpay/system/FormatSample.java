@@ -77,6 +77,7 @@ final class FormatSample {
         Cluster control = cluster.control();
         write("flushed");
         sell("sealed");
+        market("sealed");
         for (int group = 0; group < 2; group++) {
             try (ConsoleClient leader = new Consoles(control).connect(cluster.leader(group), Duration.ofSeconds(10))) {
                 leader.ask("seal");
@@ -84,10 +85,12 @@ final class FormatSample {
         }
         Eventually.until("all to have sealed", () -> storesWithSegments() == 6);
         sell("flushed");
+        market("flushed");
         control.down();
         control.up();
         write("only-in-the-log");
         sell("only-in-the-log");
+        market("only-in-the-log");
         read();
         control.killAll();
         try (Stream<Path> parts = Files.list(control.dir())) {
@@ -109,6 +112,7 @@ final class FormatSample {
         Eventually.until("history to leave the replicas", () -> storesWithSegments() == 0);
         awaitCut(archive);
         sell("archived");
+        market("archived");
         awaitCut(archive);
         cluster.control().killAll();
         copyFiles(archive, zip.getPath("archive"));
@@ -214,6 +218,46 @@ final class FormatSample {
         ask(merchant, "POST /v1/payouts", "payout", "{\"operator\": \"bank\", \"amount\": 30}");
         ask(merchant, "PUT /v1/products/b", "unsold", "{\"price\": 5, \"stock\": 3, \"hold_s\": 60}");
         ask(merchant, "GET /v1/products/b", "", "");
+    }
+
+    /** Offers with fees, card orders and a revocation. The last part's fees are still on their way when the nodes are killed. */
+    private void market(String part) {
+        String merchant = "merchant:market-" + part;
+        String operator = "operator:market-" + part;
+        ask(merchant, "PUT /v1/products/a", "price", "{\"price\": 100}");
+        ask(merchant, "PUT /v1/products/held", "held", "{\"price\": 100, \"stock\": 9, \"hold_s\": 600}");
+
+        String paid = payOffer(part, "paid", "a", "");
+        ask(merchant, "POST /v1/refunds", "refund", "{\"order_id\": \"%s\", \"amount\": 33}".formatted(paid));
+        ask(merchant, "GET /v1/orders/" + paid, "", "");
+        for (String sku : List.of("a", "held")) {
+            String funded = payOffer(part, "card-" + sku, sku, ", \"funding\": \"card\"");
+            ask(operator, "POST /v1/orders/" + funded + "/fund", "fund-" + sku, "{\"reference\": \"r\"}");
+            ask(operator, "GET /v1/keys/fund-" + sku, "", "");
+            if (sku.equals("held")) {
+                ask(merchant, "POST /v1/orders/" + funded + "/capture", "capture", "{\"amount\": 70}");
+            }
+            ask(operator, "GET /v1/orders/" + funded, "", "");
+        }
+        payOffer(part, "unfunded", "held", ", \"funding\": \"card\"");
+        ask(merchant, "GET /v1/account", "", "");
+        ask(operator, "POST /v1/revocations", "revoke", "{\"subject\": \"shopper:revoked-%s\"}".formatted(part));
+    }
+
+    /** Returns the order's id. A restored cluster has other keys and would not take the offer, so only a look-up is kept. */
+    private String payOffer(String part, String buyer, String sku, String more) {
+        String shopper = part + "-" + buyer;
+        JsonNode offer = cluster.write(
+                        "operator:market-" + part, "POST /v1/offers", "", """
+                {"shopper": "%s", "merchant": "market-%s", "items": [{"sku": "%s", "quantity": 1}], "fee": 11,
+                 "adjustments": [{"kind": "tax", "amount": 20}, {"kind": "discount", "amount": 5}]%s}""".formatted(shopper, part, sku, more))
+                .body();
+        String id = offer.required("id").asText();
+        JsonNode order = cluster.write(
+                        "shopper:" + shopper, "POST /v1/checkouts", id, "{\"offer\": " + offer.required("offer") + "}")
+                .body();
+        ask("shopper:" + shopper, "GET /v1/keys/" + id, "", "");
+        return order.required("order_id").asText();
     }
 
     private void read() {

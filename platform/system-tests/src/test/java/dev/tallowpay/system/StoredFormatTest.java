@@ -71,7 +71,10 @@ class StoredFormatTest {
         "5, archive",
         "6, cluster",
         "6, backup",
-        "6, archive"
+        "6, archive",
+        "7, cluster",
+        "7, backup",
+        "7, archive"
     })
     void allThatLaterFormatsKeepDoesTheSame(int format, String part, @TempDir Path dir) throws IOException {
         Path folder = dir.resolve("cluster");

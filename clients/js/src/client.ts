@@ -96,6 +96,14 @@ export class TallowpayClient {
     return this.#write("fund", "POST", path`/v1/orders/${orderId}/fund`, funding);
   }
 
+  /** Pays an offer under its own key, so that it pays once however many pages send it. */
+  payOffer(
+    { id, offer }: Pick<Schemas["Offer"], "id" | "offer">,
+    options: Omit<Schemas["OfferedCheckout"], "offer"> = {},
+  ): Write<"checkout"> {
+    return this.#write("checkout", "POST", path`/v1/checkouts`, { ...options, offer }).withKey(id);
+  }
+
   /** Takes so much of a held order, and gives the rest back. */
   capture(orderId: string, amount: number): Write<"capture"> {
     return this.#write("capture", "POST", path`/v1/orders/${orderId}/capture`, { amount });

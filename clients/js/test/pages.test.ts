@@ -35,6 +35,19 @@ test("events are followed through outages and the ends of tokens, until the sign
   assert.equal(world.steadyMs(), 200_000);
 });
 
+test("the feed is followed from a time, and then by its cursor, in the same part", async () => {
+  const world = new World(inTurn(page({ events: [], next: "c1", more: true }), silence));
+  const stop = new AbortController();
+  world.after(100, () => stop.abort());
+
+  await world.run(all(world.client().followFeed({ since: "then", part: 0, parts: 2, signal: stop.signal })));
+
+  assert.deepEqual(
+    world.sent.map(({ url }) => url.search),
+    ["?part=0&parts=2&wait_ms=24000&since=then", "?part=0&parts=2&wait_ms=24000&after=c1"],
+  );
+});
+
 test("following throws where waiting cannot help", async () => {
   for (const [status, code] of [
     [400, "invalid_field"],

@@ -1,10 +1,10 @@
 import { execFile } from "node:child_process";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
-import { isSettled, type Result, TallowpayClient } from "../../src/index.js";
+import { isSettled, orThrow, type Result, TallowpayClient } from "../../src/index.js";
 import { CHECKOUT } from "../kit/places.js";
 import { tokenOf } from "../kit/tokens.js";
 
@@ -22,7 +22,7 @@ async function tallowpay(...args: string[]): Promise<void> {
 /** The checkout's own programs, as six processes on this machine. */
 export class Cluster {
   private constructor(
-    private readonly folder: string,
+    private readonly dir: string,
     private readonly file: ClusterFile,
     private readonly key: Buffer,
   ) {}
@@ -35,8 +35,12 @@ export class Cluster {
       .join("");
     await writeFile(topology, `${tiers}standbys: never\nopening_credit: ${OPENING}\ncors_origins: ["${origin}"]\n`);
     await tallowpay("up", "--dir", dir, "--topology", topology);
+    return Cluster.open(dir);
+  }
+
+  static async open(dir: string): Promise<Cluster> {
     const file: ClusterFile = JSON.parse(await readFile(join(dir, "cluster.json"), "utf8"));
-    return new Cluster(folder, file, await readFile(join(dir, file.token_key_file)));
+    return new Cluster(dir, file, await readFile(join(dir, file.token_key_file)));
   }
 
   get gateways(): string[] {
@@ -59,8 +63,8 @@ export class Cluster {
 
   async down(): Promise<void> {
     this.signalLedgers("SIGCONT");
-    await tallowpay("down", "--dir", join(this.folder, "cluster"));
-    await rm(this.folder, { recursive: true });
+    await tallowpay("down", "--dir", this.dir);
+    await rm(dirname(this.dir), { recursive: true });
   }
 }
 
@@ -77,6 +81,10 @@ export async function answered<T>(call: { send(): Promise<Result<T>> }): Promise
     }
     await setTimeout(Math.min(result.retryAfterMs ?? 0, 1_000));
   }
+}
+
+export async function value<T>(call: { send(): Promise<Result<T>> }): Promise<T> {
+  return orThrow(await answered(call));
 }
 
 export async function until(condition: () => boolean | Promise<boolean>): Promise<void> {

@@ -2,14 +2,11 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { orThrow, type Result } from "../../src/index.js";
 import { gist } from "../kit/results.js";
 import { BASKET } from "../kit/world.js";
-import { answered, Cluster, OPENING, until } from "./cluster.js";
+import { answered, Cluster, OPENING, until, value } from "./cluster.js";
 import { type Relayed, relay } from "./relay.js";
 import { Storefront } from "./storefront.js";
-
-const value = async <T>(call: { send(): Promise<Result<T>> }): Promise<T> => orThrow(await answered(call));
 
 describe("against a real cluster", { timeout: 600_000 }, () => {
   let storefront: Storefront;

@@ -19,6 +19,11 @@ const settings = JSON.parse(decodeURIComponent(location.hash.slice(1)));
 Object.assign(window, {tallowpay, client: new tallowpay.TallowpayClient({...settings, storage: localStorage})});
 </script>`;
 
+export function launchChromium(): Promise<Browser> {
+  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+}
+
 /** A page with the client in it, and the Chromium that shows it. */
 export class Storefront {
   private constructor(
@@ -27,8 +32,7 @@ export class Storefront {
   ) {}
 
   static async start(): Promise<Storefront> {
-    const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-    const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+    const browser = await launchChromium();
     const server = await listen(async ({ url = "/" }, answer) => {
       const script = url.endsWith(".js");
       const body = script ? await readFile(join(PACKAGE, "dist", basename(url))) : PAGE;

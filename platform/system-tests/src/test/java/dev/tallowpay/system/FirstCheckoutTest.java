@@ -14,26 +14,47 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the walk-through's own text in a shell, so that the page cannot drift from the product. */
+/** Runs each walk-through's own text in a shell, so that its page cannot drift from the product. */
 class FirstCheckoutTest {
     private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
     @TempDir
     Path dir;
 
-    @Test
-    void theWalkThroughWorksAsWritten() throws IOException {
+    /** What each block of the page prints. */
+    private List<String> run(String page) throws IOException {
         Shell.require("curl");
         String script = SHELL_BLOCK
-                .matcher(Files.readString(Shell.ROOT.resolve("docs/first-checkout.md")))
+                .matcher(Files.readString(Shell.ROOT.resolve(page)))
                 .results()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining("echo @@\n"));
 
-        List<String> steps =
-                List.of(Shell.run("env", "TMPDIR=" + dir, "timeout", "600", "bash", "-euo", "pipefail", "-c", script)
-                        .ok()
-                        .split("@@", -1));
+        return List.of(Shell.run("env", "TMPDIR=" + dir, "timeout", "600", "bash", "-euo", "pipefail", "-c", script)
+                .ok()
+                .split("@@", -1));
+    }
+
+    @Test
+    void theMarketplaceOpensAsWritten() throws IOException {
+        Shell.require("jq");
+
+        assertThat(String.join("", run("docs/marketplace.md")))
+                .containsSubsequence(
+                        "\"sold_out\":false",
+                        "{\"state\":\"unfunded\",\"total\":2560}",
+                        "\"reference\":\"auth-1\"",
+                        "{\"merchant\":\"m1\",\"type\":\"order\"",
+                        "\"balance\":1824",
+                        "\"type\":\"payout\",\"change\":1824",
+                        "{\"state\":\"paid\",\"refunded\":640}",
+                        "the token has been revoked",
+                        "The books balance.");
+    }
+
+    @Test
+    void theWalkThroughWorksAsWritten() throws IOException {
+        List<String> steps = run("docs/first-checkout.md");
 
         assertThat(steps.get(1)).containsSubsequence("\"price\":1299", "\"total\":2598", "\"added\":1");
         List<String> orders =

@@ -22,6 +22,7 @@ import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.model.ModelGroup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ class ModelAgreementTest {
     void convertedGroupsSettleAndThenAnswerAsTheModelDoes(int seed, @TempDir Path dir) throws IOException {
         try (Sample sample = Sample.of(seed);
                 Groups groups = Groups.converted(sample, dir)) {
+            model.stayIn(KnownCommands.BASE_FORMAT);
             long endMs = feedModel(sample.lines("writes"));
             List<Party> owners = writes.values().stream()
                     .map(write -> write.getValue().getOwner())

@@ -8,6 +8,7 @@ import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.requests.Sends;
 import dev.tallowpay.store.settlement.Links;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.Map;
@@ -46,12 +47,10 @@ public record LostSlots(int group, Slots slots, Placement known, Map<Integer, Lo
     }
 
     private void addOwners(Parcel parcel, IntStream.Builder owners) {
-        for (int i = 0; i < parcel.getSendsCount(); i++) {
-            byte[] owner = takesAgain(parcel.getSource(), parcel.getFirstSequence() + i)
-                    ? FlatNotice.ownerOf(parcel.getSends(i).toByteArray())
-                    : null;
-            if (owner != null) {
-                owners.add(StorageKeys.slot(owner));
+        long sequence = parcel.getFirstSequence();
+        for (FlatNotice send : Sends.of(parcel).notices()) {
+            if (takesAgain(parcel.getSource(), sequence++) && !send.isProbe()) {
+                owners.add(StorageKeys.slot(send.owner()));
             }
         }
     }

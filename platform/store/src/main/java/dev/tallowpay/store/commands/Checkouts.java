@@ -7,9 +7,7 @@ import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.Step;
-import dev.tallowpay.store.rows.ExpiringKeys;
 import dev.tallowpay.store.rows.Rows;
-import dev.tallowpay.store.table.StorageKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,7 @@ public final class Checkouts {
         for (int i = 0; i < checkouts.size(); i++) {
             FlatCheckout checkout = checkouts.get(i);
             if (checkout != null) {
-                rowHashes[i] = StorageKeys.hash(ExpiringKeys.rowOf(checkout.shopper(), checkout.serial()));
+                rowHashes[i] = checkout.keyRowHash();
                 keyHashes[i] = recent.hashOfKey(checkout.shopper(), checkout.serial());
                 accountHashes[accountCount++] = checkout.payer().hash();
                 if (holdings.isOpen(checkout.merchant())) {
@@ -81,7 +79,7 @@ public final class Checkouts {
         }
         step.setOpeningCredit(checkout.openingCredit());
         step.proposeEpoch(checkout.epoch());
-        return payments.checkout(checkout.payer(), checkout.movement(writer), checkout.clearsCart())
+        return payments.checkout(checkout.payer(), checkout.movement(), checkout.clearsCart())
                 .getDecision()
                 .hasApplied();
     }

@@ -3,9 +3,7 @@ package dev.tallowpay.store.commands;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Write;
@@ -17,6 +15,7 @@ import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.requests.Sends;
 import dev.tallowpay.store.rows.Accounts;
 import dev.tallowpay.store.rows.ExpiringKeys;
 import dev.tallowpay.store.rows.Rows;
@@ -48,7 +47,7 @@ public record CommandFetches(
         long[] owners = new long[2 * count];
         for (int i = 0; i < count; i++) {
             FlatCheckout checkout = checkouts.get(i);
-            keyRows[i] = StorageKeys.hash(ExpiringKeys.rowOf(checkout.shopper(), checkout.serial()));
+            keyRows[i] = checkout.keyRowHash();
             owners[i] = checkout.payer().hash();
             owners[count + i] =
                     holdings.mayHold(checkout.merchant()) ? checkout.payee().hash() : owners[i];
@@ -89,7 +88,7 @@ public record CommandFetches(
                                 shopper(command.getFence().getShopper()),
                                 merchant(command.getFence().getMerchant())),
                         fetches);
-            case DELIVER -> deliver(command.getDeliver(), fetches);
+            case DELIVER -> fetches.addAll(of(Sends.of(command.getDeliver())));
             case BARRED ->
                 command.getBarred()
                         .getItemsList()
@@ -138,16 +137,21 @@ public record CommandFetches(
         }
     }
 
-    private void deliver(Deliver deliver, List<Fetch> fetches) {
+    public List<Fetch> of(Sends[] parcels) {
+        List<Fetch> fetches = new ArrayList<>();
         Set<ByteString> fetched = new HashSet<>();
-        for (Parcel parcel : deliver.getParcelsList()) {
-            for (ByteString send : parcel.getSendsList()) {
-                byte[] owner = FlatNotice.ownerOf(send.toByteArray());
-                if (owner != null && rows.mayBeOnDisk(owner) && fetched.add(ByteString.copyFrom(owner))) {
-                    row(owner, fetches);
+        for (Sends parcel : parcels) {
+            long[] owners = parcel.ownersHashes();
+            boolean[] cold = new boolean[owners.length];
+            accounts.mayBeOnDisk(owners, owners.length, cold);
+            for (int i = 0; i < cold.length; i++) {
+                FlatNotice send = parcel.notices().get(i);
+                if (cold[i] && !send.isProbe() && fetched.add(ByteString.copyFrom(send.owner()))) {
+                    row(send.owner(), fetches);
                 }
             }
         }
+        return fetches;
     }
 
     private void checkout(byte[] shopper, byte[] merchant, long reservation, boolean clearsCart, List<Fetch> fetches) {

@@ -2,7 +2,6 @@ package dev.tallowpay.store.commands;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Answer;
@@ -19,6 +18,8 @@ import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.Movement;
 import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Parties;
+import dev.tallowpay.store.requests.Scratch;
+import dev.tallowpay.store.requests.Sends;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.settlement.Inbox;
 import dev.tallowpay.store.settlement.Outbox;
@@ -37,14 +38,11 @@ public record Notices(
         RevokedTokens revoked,
         OwedFees fees,
         Step step,
-        FieldWriter out)
+        Scratch out)
         implements Inbox.Owners {
     @Override
-    public void prefetch(List<FlatNotice> notices) {
-        long[] hashes = new long[notices.size()];
-        for (int i = 0; i < hashes.length; i++) {
-            hashes[i] = notices.get(i).to().hash();
-        }
+    public void prefetch(Sends sends) {
+        long[] hashes = sends.ownersHashes();
         postings.accounts().prefetch(hashes, hashes.length);
     }
 

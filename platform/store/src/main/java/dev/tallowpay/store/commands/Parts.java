@@ -1,6 +1,5 @@
 package dev.tallowpay.store.commands;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
@@ -17,6 +16,7 @@ import dev.tallowpay.store.moves.Unloading;
 import dev.tallowpay.store.recent.Past;
 import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.recent.RecentHistory;
+import dev.tallowpay.store.requests.Scratch;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.rows.Accounts;
 import dev.tallowpay.store.rows.ExpiringKeys;
@@ -99,7 +99,7 @@ public final class Parts {
 
         Postings postings = new Postings(accounts, recent, effects, step, load);
         fees = new OwedFees(table, record);
-        notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new FieldWriter());
+        notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new Scratch());
         fences = new Fences(rows, notices, record);
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(openHolds, shelves, notices, step);

@@ -44,6 +44,9 @@ public final class KnownCommands {
     /** From this one on, there are offers, fees, card orders and revocations. */
     public static final int MARKET_FORMAT = 7;
 
+    /** From this one on, a leader logs checkouts and their credits as records, and one item of an index ends an owner's block. */
+    public static final int RECORD_FORMAT = 7;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 7;
 
@@ -128,6 +131,7 @@ public final class KnownCommands {
             Checkout 15
             Notice 15
             Applied 50 51
+            Parcel 7
             Checkout 7
             Terms 1 2 3 4 5 6
             Adjustment 1 2

@@ -181,6 +181,11 @@ public final class FileHistory implements History {
     }
 
     @Override
+    public void enterFormat(int format) {
+        writer.enterFormat(format);
+    }
+
+    @Override
     public void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot) {
         lastSeal = changesGiven + 1;
         change(SEAL_BYTES, () -> writer.seal(segment, baseMs, ownersOfSlot));

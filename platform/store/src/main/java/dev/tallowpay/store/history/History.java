@@ -82,6 +82,9 @@ public interface History extends AutoCloseable {
     /** For one who reads whole slots. */
     BlockSnapshot blocks();
 
+    /** From now on its indexes may have what only this format has. */
+    default void enterFormat(int format) {}
+
     /**
      * Adds a segment. Their numbers must rise.
      *

@@ -4,6 +4,7 @@ import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.ObjectRef;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.files.DraftFile;
 import dev.tallowpay.store.history.index.BlockIndexer;
 import dev.tallowpay.store.history.index.BlockPlace;
@@ -51,6 +52,7 @@ final class HistoryWriter implements AutoCloseable {
             new ArrayList<>(Collections.nCopies(Placement.SLOTS, SlotExtent.getDefaultInstance()));
     private final List<SegmentRecord> segments;
     private final Map<ObjectRef, Integer> foreign = new HashMap<>();
+    private volatile boolean digestsInPages;
     private long sealedBefore;
 
     private int receiving;
@@ -83,6 +85,11 @@ final class HistoryWriter implements AutoCloseable {
             runs.close();
             throw e;
         }
+    }
+
+    /** For any thread. Replicas need not have the same runs, so it does not matter which seal is the first to notice. */
+    void enterFormat(int format) {
+        digestsInPages = format >= KnownCommands.RECORD_FORMAT;
     }
 
     IndexKeeper runs() {
@@ -128,7 +135,8 @@ final class HistoryWriter implements AutoCloseable {
                 if (owners.size() > 0) {
                     SlotExtent.Builder extent = extentOf(slot, seeds, segments.size());
                     BlockIndexer indexer = new BlockIndexer(
-                            items, slot, extent.getSeed(), extent.getBlocks(), segments.size(), placer);
+                                    items, slot, extent.getSeed(), extent.getBlocks(), segments.size(), placer)
+                            .withDigestsInPages(digestsInPages);
                     sections.write(slot, extent.getBlocks(), owners, indexer);
                     grown.add(extent.setBlocks(indexer.nextBlock()).build());
                     items.writeTo(run);
@@ -176,7 +184,8 @@ final class HistoryWriter implements AutoCloseable {
                     slot, block.getNumber(), segment, block.getOffset(), block.getBytes(), block.getChecksum()));
         } else {
             frame.visit(new BlockIndexer(
-                    receivedItems, slot, part.getSeed(), block.getNumber(), segment, _ -> receivedBytes));
+                            receivedItems, slot, part.getSeed(), block.getNumber(), segment, _ -> receivedBytes)
+                    .withDigestsInPages(digestsInPages));
             received.add(frame);
             receivedBytes += frame.bytes().length;
         }

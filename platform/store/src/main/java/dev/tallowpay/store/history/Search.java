@@ -144,8 +144,9 @@ final class Search {
                 || isLocal(contents.indexes().place(slot, new Hit(pages)))) {
             return false;
         }
-        return blocks(IndexKind.CREDITS, IndexHashes.lastEntry(seed, ownerHash, sequence, digest)).stream()
-                .anyMatch(hit -> hit.block() == pages.block());
+        return pages.hasDigest(digest)
+                || blocks(IndexKind.CREDITS, IndexHashes.lastEntry(seed, ownerHash, sequence, digest)).stream()
+                        .anyMatch(hit -> hit.block() == pages.block());
     }
 
     private boolean isLocal(BlockPlace place) {

@@ -37,12 +37,13 @@ record Item(byte[] page, int at) {
         return items.getLong(at + SEQUENCE_AT);
     }
 
-    void write(byte[] owner, long sequence, byte[] keySerial, Span message) {
-        INT.set(page, at, message.length());
-        INT.set(page, at + OWNER_BYTES_AT, owner.length);
+    static void write(byte[] page, int at, byte[] owner, long sequence, byte[] keySerial, Span message) {
+        LONG.set(page, at, (long) message.length() << Integer.SIZE | owner.length);
         LONG.set(page, at + SEQUENCE_AT, sequence);
-        Span.of(keySerial).copyTo(page, at + SERIAL_AT);
-        message.copyTo(page, Span.of(owner).copyTo(page, at + OWNER_AT));
+        LONG.set(page, at + SERIAL_AT, (long) LONG.get(keySerial, 0));
+        INT.set(page, at + SERIAL_AT + Long.BYTES, (int) INT.get(keySerial, Long.BYTES));
+        System.arraycopy(owner, 0, page, at + OWNER_AT, owner.length);
+        message.copyTo(page, at + OWNER_AT + owner.length);
     }
 
     /** 0 for a settled key. */

@@ -10,6 +10,7 @@ import java.util.List;
 /** Items end to end, in pages outside the heap that are used again. Addresses rise. What is written never changes until it is cleared. */
 final class ItemPages {
     private static final int PAGE_BYTES = 128 * 1024;
+    private static final int STAGED_BYTES = 8 * 1024;
     private static final int LINE_BYTES = 64;
     private static final int USUAL_LINES = 4;
     private static final int PREFETCHED_ITEMS = 64;
@@ -20,8 +21,16 @@ final class ItemPages {
     private final List<ByteBuffer> spare = new ArrayList<>();
 
     private final Arena memory;
-    private byte[] scratch = {};
+
+    /** The latest items, which belong in the last page. One long copy need not read the page's memory first. */
+    private byte[] staged = new byte[STAGED_BYTES];
+
     private byte[] gathered = {};
+    private int stagedBytes;
+    private int nextAddress;
+
+    /** Of the last page. */
+    private int room;
 
     /** Keeps the compiler from dropping a prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -34,19 +43,41 @@ final class ItemPages {
     /** Returns its address. */
     int add(byte[] owner, long sequence, byte[] keySerial, Span message) {
         int bytes = Item.sizeOf(owner, message);
-        scratch = scratch.length < bytes ? new byte[bytes] : scratch;
-        new Item(scratch, 0).write(owner, sequence, keySerial, message);
-        if (pages.isEmpty() || pages.getLast().remaining() < bytes) {
-            pages.add(bytes > PAGE_BYTES ? ByteBuffer.allocate(bytes) : emptyPage());
+        if (bytes > room || bytes > staged.length - stagedBytes) {
+            makeRoomFor(bytes);
         }
-        ByteBuffer page = pages.getLast();
-        int address = (pages.size() - 1) * PAGE_BYTES + page.position();
-        page.put(scratch, 0, bytes);
-        return address;
+        Item.write(staged, stagedBytes, owner, sequence, keySerial, message);
+        stagedBytes += bytes;
+        room -= bytes;
+        nextAddress += bytes;
+        return nextAddress - bytes;
+    }
+
+    private void makeRoomFor(int bytes) {
+        settle();
+        staged = bytes > staged.length ? new byte[bytes] : staged;
+        if (bytes > room) {
+            nextAddress = pages.size() * PAGE_BYTES;
+            pages.add(bytes > PAGE_BYTES ? ByteBuffer.allocate(bytes) : emptyPage());
+            room = pages.getLast().capacity();
+        }
+    }
+
+    /** After this, reading changes nothing. Call it before another thread reads. */
+    void settle() {
+        if (stagedBytes > 0) {
+            pages.getLast().put(staged, 0, stagedBytes);
+            stagedBytes = 0;
+        }
+    }
+
+    private ByteBuffer pageOf(int address) {
+        settle();
+        return pages.get(address / PAGE_BYTES);
     }
 
     Item at(int address) {
-        ByteBuffer page = pages.get(address / PAGE_BYTES);
+        ByteBuffer page = pageOf(address);
         byte[] copy = new byte[Item.sizeAt(page, address % PAGE_BYTES)];
         page.get(address % PAGE_BYTES, copy);
         return new Item(copy, 0);
@@ -54,7 +85,7 @@ final class ItemPages {
 
     /** Without a copy of the item. */
     long sequenceAt(int address) {
-        return Item.sequenceAt(pages.get(address / PAGE_BYTES), address % PAGE_BYTES);
+        return Item.sequenceAt(pageOf(address), address % PAGE_BYTES);
     }
 
     private ByteBuffer emptyPage() {
@@ -65,6 +96,7 @@ final class ItemPages {
 
     /** Above the address of every item so far, and not above that of any later one. */
     int end() {
+        settle();
         return pages.isEmpty()
                 ? 0
                 : (pages.size() - 1) * PAGE_BYTES
@@ -73,17 +105,18 @@ final class ItemPages {
 
     /** The address of the first item since an earlier {@link #end}. There must be one. */
     int firstFrom(int end) {
-        return end % PAGE_BYTES < pages.get(end / PAGE_BYTES).position() ? end : (end / PAGE_BYTES + 1) * PAGE_BYTES;
+        return end % PAGE_BYTES < pageOf(end).position() ? end : (end / PAGE_BYTES + 1) * PAGE_BYTES;
     }
 
     /** What {@link #end} was just after this item was added. */
     int endOf(int address) {
         int at = address % PAGE_BYTES;
-        return address - at + Math.min(PAGE_BYTES, at + Item.sizeAt(pages.get(address / PAGE_BYTES), at));
+        return address - at + Math.min(PAGE_BYTES, at + Item.sizeAt(pageOf(address), at));
     }
 
     /** The items since an earlier {@link #end}, for any thread. */
     List<ByteBuffer> since(int address) {
+        settle();
         List<ByteBuffer> stretches = new ArrayList<>();
         int from = address % PAGE_BYTES;
         for (ByteBuffer page : pages.subList(address / PAGE_BYTES, pages.size())) {
@@ -96,6 +129,8 @@ final class ItemPages {
     void clear() {
         pages.stream().filter(page -> page.capacity() == PAGE_BYTES).forEach(spare::add);
         pages.clear();
+        stagedBytes = 0;
+        room = 0;
     }
 
     /** Copies items end to end into an array that the next call uses again. */
@@ -106,7 +141,7 @@ final class ItemPages {
                 prefetch(addresses, i, Math.min(addresses.length, i + PREFETCHED_ITEMS));
             }
             int address = addresses[i];
-            ByteBuffer page = pages.get(address / PAGE_BYTES);
+            ByteBuffer page = pageOf(address);
             int bytes = Item.sizeAt(page, address % PAGE_BYTES);
             gathered = at + bytes > gathered.length ? Arrays.copyOf(gathered, 2 * (at + bytes)) : gathered;
             page.get(address % PAGE_BYTES, gathered, at, bytes);
@@ -120,7 +155,7 @@ final class ItemPages {
         long sum = 0;
         for (int i = from; i < until; i++) {
             int address = addresses[i];
-            ByteBuffer page = pages.get(address / PAGE_BYTES);
+            ByteBuffer page = pageOf(address);
             for (int line = 0; line < USUAL_LINES; line++) {
                 sum += page.get((address + line * LINE_BYTES) & (PAGE_BYTES - 1));
             }

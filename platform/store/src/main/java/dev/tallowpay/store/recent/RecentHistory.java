@@ -136,6 +136,8 @@ public final class RecentHistory {
     /** Returns the number of the next segment. */
     public long seal() {
         Segment full = open();
+        full.pages().settle();
+        history.enterFormat(group.getFormat());
         history.seal(group.getOpenSegment(), group.getOpenSinceMs(), full::ownersOf);
         files.forget();
         segments.addFirst(emptySegment());

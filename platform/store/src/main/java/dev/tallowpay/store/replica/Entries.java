@@ -7,6 +7,7 @@ import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.FlatCheckout;
+import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
@@ -68,10 +69,12 @@ public final class Entries {
 
     public static List<byte[]> commandsInTime(Batch batch) {
         List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
+        RecordRun run = new RecordRun();
         // The entry that raises the format has a command without a deadline, which is not for this build.
         for (int i = 0; i < batch.getDeadlineMicrosCount(); i++) {
+            byte[] command = run.restore(batch.getCommands(i));
             if (Fence.inTime(batch, i)) {
-                commands.add(batch.getCommands(i).toByteArray());
+                commands.add(command);
             }
         }
         return commands;

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import com.google.protobuf.ByteString;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.store.cold.Fetch;
@@ -46,9 +45,9 @@ final class LookAhead {
         List<Fetch> fetches = new ArrayList<>();
         for (Applier.Committed committed : entries) {
             if (committed.requests().isEmpty()) {
-                for (ByteString command :
-                        Fence.open(committed.entry().getPayload()).getCommandsList()) {
-                    fetches.addAll(state.fetchesFor(command.toByteArray()));
+                for (byte[] command :
+                        Entries.commandsInTime(Fence.open(committed.entry().getPayload()))) {
+                    fetches.addAll(state.fetchesFor(command));
                 }
             }
         }

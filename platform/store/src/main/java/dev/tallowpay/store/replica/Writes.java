@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.fence.LogClock;
@@ -11,6 +10,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.format.FormatGate;
+import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.Prepared;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,6 +101,7 @@ final class Writes {
         chargePassedOver();
         Fence fence = new Fence(clock, gate.newBatch().setTimeMs(wallClock.millis()));
         List<Request> requests = new ArrayList<>();
+        RecordRun run = new RecordRun();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
             Request write = nextWaiting();
             CallContext context = write.call().context();
@@ -114,9 +115,7 @@ final class Writes {
                 continue;
             }
             node.observer().started(WorkObserver.Work.LOG_APPEND, context, now);
-            fence.add(
-                    UnsafeByteOperations.unsafeWrap(write.body()),
-                    context.deadline().nanos());
+            fence.add(run.shorten(write.body()), context.deadline().nanos());
             requests.add(write);
             bytes += write.bytes();
         }

@@ -1,12 +1,12 @@
 package dev.tallowpay.store.requests;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static dev.tallowpay.rpc.wire.Puts.INT;
+import static dev.tallowpay.rpc.wire.Puts.LONG;
 
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
@@ -19,60 +19,198 @@ import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
-import java.nio.ByteBuffer;
-import java.util.Base64;
+import dev.tallowpay.store.table.RowKind;
+import dev.tallowpay.store.table.StorageKeys;
+import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A valid request for a {@link Checkout}, read where it lies. Its lines and its key go into its entries as they are. */
+/**
+ * A valid checkout as one record, with its fields at fixed places and its hashes worked out. From format 7 a leader logs
+ * it in place of the request. Until then each replica makes it for itself. See journal/logged-records.md.
+ *
+ * <pre>
+ * record   = preamble body
+ * preamble = 0x7F searched_before:4 opening_credit:8 epoch:8
+ * body     = 0x77 flags:1 party party key_row_hash:4 total:8 after_ms:6 key_bytes:2 request_id_bytes:1
+ *            shopper's-id merchant's-id key shared
+ * party    = id_bytes:1 slot:2 hash:4
+ * </pre>
+ *
+ * Numbers are little-endian. The key and the shared fields of an {@link Entry} go into the entries as they are.
+ */
 public final class FlatCheckout {
-    private static final byte[] NONE = {};
-    private static final long NOT_SEARCHED = -1;
+    static final int NOT_SEARCHED = -1;
 
-    private long openingCredit;
-    private long afterMs;
-    private long searchedBefore = NOT_SEARCHED;
-    private Owner shopper = Owner.NOBODY;
-    private Owner merchant = Owner.NOBODY;
-    private Span key = Span.EMPTY;
-    private Span requestId = Span.EMPTY;
-    private byte[] serial = NONE;
+    /** No protobuf message begins with either, so no caller's command does. */
+    private static final byte MARK = 0x7F;
 
-    /** The checkout's fields from its first line on. */
-    private Span lines = Span.EMPTY;
+    static final byte BODY_MARK = 0x77;
 
-    private Span reference = Span.EMPTY;
-    private long total;
-    private long holdS;
-    private boolean clearsCart;
-    private long reservation;
-    private FlatTerms terms = FlatTerms.NONE;
-    private long epoch;
+    private static final int CLEARS_CART = 1;
+    private static final int HAS_EXTRAS = 2;
 
-    private FlatCheckout() {}
+    private static final int SEARCHED_AT = 1;
+    private static final int OPENING_CREDIT_AT = SEARCHED_AT + Integer.BYTES;
+    private static final int EPOCH_AT = OPENING_CREDIT_AT + Long.BYTES;
+    static final int PREAMBLE_BYTES = EPOCH_AT + Long.BYTES;
 
-    /** Null for any other request, for one whose key was recalled, and for one that is invalid or oddly encoded. */
-    public static @Nullable FlatCheckout of(byte[] request) {
+    private static final int FLAGS_AT = PREAMBLE_BYTES + 1;
+    private static final int SHOPPER_AT = FLAGS_AT + 1;
+    private static final int MERCHANT_AT = SHOPPER_AT + Owner.PLACE_BYTES;
+    private static final int KEY_ROW_AT = MERCHANT_AT + Owner.PLACE_BYTES;
+    private static final int TOTAL_AT = KEY_ROW_AT + Integer.BYTES;
+    private static final int AFTER_AT = TOTAL_AT + Long.BYTES;
+    private static final int REQUEST_ID_AT = AFTER_AT + Long.BYTES;
+    private static final Span HEAD = Span.of(new byte[REQUEST_ID_AT + 1]);
+
+    /** The key's length has the rest of that word. */
+    private static final int AFTER_BITS = 48;
+
+    /** Among the shared fields, after its tag and length. */
+    private static final int SERIAL_AT = 2;
+
+    private final byte[] record;
+    private final Owner shopper;
+    private final Owner merchant;
+    private final Span key;
+    private final byte[] serial = new byte[Names.SERIAL_BYTES];
+
+    /** The shared fields, read only if there are more than lines and a reference. */
+    private final @Nullable FlatEntry extras;
+
+    private FlatCheckout(byte[] record, Owner shopper, Owner merchant, int keyAt) {
+        this.record = record;
+        this.shopper = shopper;
+        this.merchant = merchant;
+        key = new Span(record, keyAt, keyBytes(record));
+        System.arraycopy(record, keyAt + key.length() + SERIAL_AT, serial, 0, Names.SERIAL_BYTES);
+        extras = (record[FLAGS_AT] & HAS_EXTRAS) == 0 ? null : FlatEntry.parse(shared(), true);
+    }
+
+    /**
+     * Of a command of the log. Null for any other, for one whose key was recalled, and for one that is invalid or oddly
+     * encoded. The writer is only scratch.
+     */
+    public static @Nullable FlatCheckout of(byte[] command, FieldWriter scratch) {
+        if (isRecord(command)) {
+            return read(command);
+        }
+        CheckoutRequest request = CheckoutRequest.of(command);
+        return request == null ? null : write(request, request.searchedBefore, scratch);
+    }
+
+    /** Likewise of a caller's request, for a leader whose search covers the segments before this one. */
+    public static @Nullable FlatCheckout ofRequest(byte[] sent, long searchedBefore, FieldWriter scratch) {
+        CheckoutRequest request = CheckoutRequest.of(sent);
+        return request == null || !request.isAsSent() ? null : write(request, searchedBefore, scratch);
+    }
+
+    static boolean isRecord(byte[] command) {
+        return command.length > HEAD.length() && command[0] == MARK && command[PREAMBLE_BYTES] == BODY_MARK;
+    }
+
+    /** An epoch is drawn at random, so any will do. */
+    static boolean canTakePreambleOf(byte[] record, byte[] other) {
+        return Arrays.equals(record, 0, EPOCH_AT, other, 0, EPOCH_AT)
+                && ((long) LONG.get(record, EPOCH_AT) == 0) == ((long) LONG.get(other, EPOCH_AT) == 0);
+    }
+
+    /** A leader has checked it, and the log's checksums have kept it. So this checks only that it is whole. */
+    static @Nullable FlatCheckout read(byte[] record) {
+        if ((record[FLAGS_AT] & ~(CLEARS_CART | HAS_EXTRAS)) != 0) {
+            return null;
+        }
+        int merchantsId = HEAD.length() + Owner.idBytesAt(record, SHOPPER_AT);
+        int keyAt = merchantsId + Owner.idBytesAt(record, MERCHANT_AT);
+        int sharedAt = keyAt + keyBytes(record);
+        if (sharedAt + SERIAL_AT + Names.SERIAL_BYTES > record.length
+                || record[sharedAt] != Entry.SERIAL_FIELD_NUMBER * Fields.TAG + Fields.BYTES
+                || record[sharedAt + 1] != Names.SERIAL_BYTES) {
+            return null;
+        }
         try {
-            FlatCheckout checkout = new FlatCheckout();
-            return checkout.readRequest(new Fields(Span.of(request))) ? checkout : null;
+            return new FlatCheckout(
+                    record,
+                    Owner.placedAt(record, SHOPPER_AT, Party.SHOPPER_FIELD_NUMBER, HEAD.length()),
+                    Owner.placedAt(record, MERCHANT_AT, Party.MERCHANT_FIELD_NUMBER, merchantsId),
+                    keyAt);
         } catch (InvalidRequest e) {
             return null;
         }
     }
 
+    private static @Nullable FlatCheckout write(CheckoutRequest request, long searchedBefore, FieldWriter out) {
+        if (request.key.length() >>> (Long.SIZE - AFTER_BITS) != 0
+                || request.requestId.length() >>> Byte.SIZE != 0
+                || searchedBefore != (int) searchedBefore) {
+            return null;
+        }
+        byte[] serial = request.serial();
+        int keyAt = out.fields(HEAD)
+                .fields(request.shopper.id())
+                .fields(request.merchant.id())
+                .size();
+        byte[] record = request.writeShared(out.fields(request.key), serial).finish();
+        record[0] = MARK;
+        record[PREAMBLE_BYTES] = BODY_MARK;
+        record[FLAGS_AT] = (byte) ((request.clearsCart ? CLEARS_CART : 0) | (request.hasExtras() ? HAS_EXTRAS : 0));
+        request.shopper.putPlace(record, SHOPPER_AT);
+        request.merchant.putPlace(record, MERCHANT_AT);
+        byte[] keyRow = StorageKeys.row(request.shopper.key(), RowKind.EXPIRING_KEY, Span.of(serial));
+        INT.set(record, KEY_ROW_AT, StorageKeys.shortHash(keyRow));
+        INT.set(record, SEARCHED_AT, (int) searchedBefore);
+        LONG.set(record, TOTAL_AT, request.total);
+        LONG.set(record, OPENING_CREDIT_AT, request.openingCredit);
+        LONG.set(record, EPOCH_AT, request.epoch);
+        LONG.set(record, AFTER_AT, request.afterMs | (long) request.key.length() << AFTER_BITS);
+        record[REQUEST_ID_AT] = (byte) request.requestId.length();
+        return new FlatCheckout(record, request.shopper, request.merchant, keyAt);
+    }
+
+    /** As a log of format 7 holds it. */
+    public byte[] record() {
+        return record;
+    }
+
+    /** The same as a message, for one that is not simply paid, and for whoever else reads a log. */
+    Request toRequest() {
+        Entry shared = Fields.parse(Entry.parser(), shared().toByteArray());
+        Checkout.Builder checkout = Checkout.newBuilder()
+                .setMerchant(merchant.id().text())
+                .addAllLines(shared.getLinesList())
+                .setReference(shared.getReference())
+                .setHoldS(shared.getHoldS())
+                .setClearCart(clearsCart())
+                .setReservation(shared.getReservation());
+        if (shared.hasTerms()) {
+            checkout.setTerms(shared.getTerms());
+        }
+        Write.Builder write = Write.newBuilder()
+                .setOwner(Names.shopper(shopper.id().text()))
+                .setKey(parseKey())
+                .setCheckout(checkout)
+                .setEpoch(epoch());
+        Request.Builder request = Request.newBuilder()
+                .setOpeningCredit(openingCredit())
+                .setAfterMs(afterMs())
+                .setCommand(Command.newBuilder().setWrite(write));
+        searchedBefore().ifPresent(request::setSearchedBefore);
+        return request.build();
+    }
+
     public long openingCredit() {
-        return openingCredit;
+        return (long) LONG.get(record, OPENING_CREDIT_AT);
     }
 
     public long afterMs() {
-        return afterMs;
+        return (long) LONG.get(record, AFTER_AT) & ((1L << AFTER_BITS) - 1);
     }
 
     public boolean anySku(Predicate<Span> test) {
-        for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
+        Fields in = new Fields(shared().skip(SERIAL_AT + Names.SERIAL_BYTES));
+        while (in.has(Entry.LINES_FIELD_NUMBER)) {
             if (test.test(FieldReader.spanOf(in.bytes(), OrderLine.SKU_FIELD_NUMBER))) {
                 return true;
             }
@@ -81,7 +219,8 @@ public final class FlatCheckout {
     }
 
     public OptionalLong searchedBefore() {
-        return searchedBefore == NOT_SEARCHED ? OptionalLong.empty() : OptionalLong.of(searchedBefore);
+        int before = (int) INT.get(record, SEARCHED_AT);
+        return before == NOT_SEARCHED ? OptionalLong.empty() : OptionalLong.of(before);
     }
 
     /** Its {@linkplain StorageKeys#owner key}, like the merchant's. */
@@ -102,68 +241,65 @@ public final class FlatCheckout {
     }
 
     public Text keyText() {
-        return Fields.parse(Key.parser(), key.toByteArray()).getText();
+        return parseKey().getText();
     }
 
     public byte[] serial() {
-        if (serial.length != Names.SERIAL_BYTES) {
-            serial = Names.serialOfSpelling(spelling());
-        }
         return serial;
     }
 
+    /** The {@link StorageKeys#hash} of the row that its key would have if an edit had used it. */
+    public long keyRowHash() {
+        return StorageKeys.spread((int) INT.get(record, KEY_ROW_AT));
+    }
+
     public long total() {
-        return total;
+        return (long) LONG.get(record, TOTAL_AT);
     }
 
     /** The earliest that has all its fields. */
     public int format() {
-        return terms.exist() ? KnownCommands.MARKET_FORMAT : KnownCommands.BASE_FORMAT;
+        return terms().exist() ? KnownCommands.MARKET_FORMAT : KnownCommands.BASE_FORMAT;
     }
 
     public boolean clearsCart() {
-        return clearsCart;
+        return (record[FLAGS_AT] & CLEARS_CART) != 0;
     }
 
     public long reservation() {
-        return reservation;
+        return extras == null ? 0 : extras.reservation();
+    }
+
+    public FlatTerms terms() {
+        return extras == null ? FlatTerms.NONE : extras.terms();
     }
 
     public long epoch() {
-        return epoch;
+        return (long) LONG.get(record, EPOCH_AT);
     }
 
-    /** It is good until the writer is used again. */
-    public Movement movement(FieldWriter out) {
-        Span ownSerial = Span.of(serial());
-        out.span(Entry.SERIAL_FIELD_NUMBER, ownSerial);
-        for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
-            out.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
-        }
-        Span details = out.span(Entry.REFERENCE_FIELD_NUMBER, reference)
-                .integer(Entry.HOLD_S_FIELD_NUMBER, holdS)
-                .integer(Entry.RESERVATION_FIELD_NUMBER, reservation)
-                .lend();
-        long change = terms.card() ? 0 : -total;
+    public Movement movement() {
+        Span shared = shared();
         return new Movement(
                 Entry.Kind.ORDER_VALUE,
                 merchant,
                 null,
-                change,
+                terms().card() ? 0 : -total(),
                 0,
                 0,
-                ownSerial,
-                details,
-                holdS,
-                reservation,
+                Span.of(serial),
+                extras == null ? shared : shared.first(shared.length() - extras.tailBytes()),
+                extras == null ? 0 : extras.holdS(),
+                reservation(),
                 0,
-                terms,
+                terms(),
                 key,
                 serial);
     }
 
     /** The {@link Answer} once it is applied. */
     public byte[] answer(FieldWriter out, long timeMs) {
+        Span requestId = key.skip(key.length() - Byte.toUnsignedInt(record[REQUEST_ID_AT]));
         return out.integer(Answer.TIME_MS_FIELD_NUMBER, timeMs)
                 .begin(Answer.DECISION_FIELD_NUMBER)
                 .presentSpan(Decision.REQUEST_ID_FIELD_NUMBER, requestId)
@@ -172,115 +308,16 @@ public final class FlatCheckout {
                 .finish();
     }
 
-    private boolean readRequest(Fields in) {
-        openingCredit = RequestChecks.checkAmount(in.number(Request.OPENING_CREDIT_FIELD_NUMBER));
-        afterMs = RequestChecks.checkTime(in.number(Request.AFTER_MS_FIELD_NUMBER));
-        if (!in.has(Request.COMMAND_FIELD_NUMBER)) {
-            return false;
-        }
-        int outer = in.enter();
-        if (in.restBytes() > StoreLimits.REQUEST_BYTES || !in.has(Command.WRITE_FIELD_NUMBER) || !readWrite(in)) {
-            return false;
-        }
-        in.leave(outer);
-        if (in.hasNumber(Request.SEARCHED_BEFORE_FIELD_NUMBER)) {
-            searchedBefore = in.number();
-            Fields.check(searchedBefore != NOT_SEARCHED);
-        }
-        if (in.has(Request.SERIAL_FIELD_NUMBER)) {
-            serial = in.bytes().toByteArray();
-        }
-        return in.isAtEnd();
+    private Key parseKey() {
+        return Fields.parse(Key.parser(), key.toByteArray());
     }
 
-    private boolean readWrite(Fields in) {
-        int outer = in.enter();
-        Fields.check(in.has(Write.OWNER_FIELD_NUMBER));
-        shopper = Parties.ownerIn(in);
-        Fields.check(in.has(Write.KEY_FIELD_NUMBER));
-        readKey(in);
-        if (shopper.role() != Party.SHOPPER_FIELD_NUMBER || !in.has(Write.CHECKOUT_FIELD_NUMBER)) {
-            return false;
-        }
-        readCheckout(in);
-        epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
-        in.leave(outer);
-        return true;
+    private Span shared() {
+        int at = key.offset() + key.length();
+        return new Span(record, at, record.length - at);
     }
 
-    private void readKey(Fields in) {
-        int outer = in.enter();
-        key = in.rest();
-        Fields.check(in.has(Key.TEXT_FIELD_NUMBER));
-        checkText(in);
-        if (in.has(Key.FINGERPRINT_FIELD_NUMBER)) {
-            in.skip();
-        }
-        if (in.has(Key.REQUEST_ID_FIELD_NUMBER)) {
-            requestId = checkText(in);
-        }
-        in.leave(outer);
-    }
-
-    /** Returns the {@link Text}. */
-    private static Span checkText(Fields in) {
-        int outer = in.enter();
-        Span text = in.rest();
-        if (in.has(Text.UUID_FIELD_NUMBER)) {
-            Fields.check(in.skip() == RequestChecks.UUID_BYTES);
-        } else if (in.has(Text.BASE64URL_FIELD_NUMBER)) {
-            in.skip();
-        } else {
-            Fields.check(in.has(Text.UTF8_FIELD_NUMBER));
-            in.skipText();
-        }
-        in.leave(outer);
-        return text;
-    }
-
-    /** As {@link Names#spell} does, in UTF-8. */
-    private byte[] spelling() {
-        Fields text = new Fields(FieldReader.spanOf(key, Key.TEXT_FIELD_NUMBER));
-        if (text.has(Text.UUID_FIELD_NUMBER)) {
-            Span uuid = text.bytes();
-            ByteBuffer bits = ByteBuffer.wrap(uuid.array(), uuid.offset(), uuid.length());
-            return new UUID(bits.getLong(), bits.getLong()).toString().getBytes(ISO_8859_1);
-        }
-        if (text.has(Text.BASE64URL_FIELD_NUMBER)) {
-            return Base64.getUrlEncoder().encode(text.bytes().toByteArray());
-        }
-        Fields.check(text.has(Text.UTF8_FIELD_NUMBER));
-        return text.bytes().toByteArray();
-    }
-
-    private void readCheckout(Fields in) {
-        int outer = in.enter();
-        Fields.check(in.has(Checkout.MERCHANT_FIELD_NUMBER));
-        merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text());
-        lines = in.rest();
-        while (in.has(Checkout.LINES_FIELD_NUMBER)) {
-            total = RequestChecks.checkAmount(total + amountOf(in));
-        }
-        if (in.has(Checkout.REFERENCE_FIELD_NUMBER)) {
-            reference = in.text();
-        }
-        holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
-        clearsCart = in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0;
-        reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
-        terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
-        total = terms.totalWith(total);
-        in.leave(outer);
-    }
-
-    /** Checks the {@link OrderLine} that is next. */
-    static long amountOf(Fields line) {
-        int outer = line.enter();
-        if (line.has(OrderLine.SKU_FIELD_NUMBER)) {
-            line.skipText();
-        }
-        int quantity = (int) line.number(OrderLine.QUANTITY_FIELD_NUMBER);
-        long price = line.number(OrderLine.PRICE_FIELD_NUMBER);
-        line.leave(outer);
-        return RequestChecks.amountOf(quantity, price);
+    private static int keyBytes(byte[] record) {
+        return (int) ((long) LONG.get(record, AFTER_AT) >>> AFTER_BITS);
     }
 }

@@ -1,6 +1,6 @@
 package dev.tallowpay.store.requests;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
@@ -30,16 +30,25 @@ public record FlatEntry(
         return parse(Span.of(entry.toByteArray()), true);
     }
 
-    /** The same entry, as its receiver posts it at that time. It is good until the writer is used again. */
-    public FlatEntry postedAt(long nowMs, FieldWriter out) {
+    static FlatEntry plainOrder(Span bytes, long timeMs, Span counterparty, long change, Span serial) {
+        return new FlatEntry(
+                bytes, Entry.Kind.ORDER_VALUE, timeMs, counterparty, change, 0, serial, 0, 0, 0, 0, FlatTerms.NONE, 0);
+    }
+
+    /** Whether {@link #plainOrder} would make the same. */
+    boolean isPlainOrder() {
+        return kind == Entry.Kind.ORDER_VALUE && (heldChange | holdS | reservation | version | tailBytes) == 0;
+    }
+
+    /** The same entry, as its receiver posts it at that time. It is good until the scratch is used again. */
+    public FlatEntry postedAt(long nowMs, Scratch out) {
         if (nowMs == timeMs) {
             return this;
         }
         int head = bytes.length() - tailBytes;
-        Span posted = out.fields(bytes.first(head))
-                .sint64(Entry.TRANSIT_MS_FIELD_NUMBER, nowMs - timeMs)
-                .fields(bytes.skip(head))
-                .lend();
+        byte[] into = out.with(bytes.length());
+        int at = Puts.signed(into, bytes.first(head).copyTo(into, 0), Entry.TRANSIT_MS_FIELD_NUMBER, nowMs - timeMs);
+        Span posted = new Span(into, 0, tailBytes == 0 ? at : bytes.skip(head).copyTo(into, at));
         return new FlatEntry(
                 posted,
                 kind,
@@ -67,7 +76,7 @@ public record FlatEntry(
         long heldChange = in.signed(Entry.HELD_CHANGE_FIELD_NUMBER);
         Span serial = in.has(Entry.SERIAL_FIELD_NUMBER) ? in.bytes() : Span.EMPTY;
         while (in.has(Entry.LINES_FIELD_NUMBER)) {
-            FlatCheckout.amountOf(in);
+            CheckoutRequest.amountOf(in);
         }
         if (in.has(Entry.REFERENCE_FIELD_NUMBER)) {
             in.skipText();

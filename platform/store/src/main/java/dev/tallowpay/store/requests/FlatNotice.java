@@ -1,7 +1,8 @@
 package dev.tallowpay.store.requests;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Notice;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
 
     public static FlatNotice of(Owner to, FlatEntry entry) {
         return new FlatNotice(to, 0, entry, 0, 0);
+    }
+
+    static FlatNotice sent(Owner to, long epoch, FlatEntry entry) {
+        return new FlatNotice(to, epoch, entry, 0, 0);
     }
 
     public static FlatNotice releasing(byte[] merchant, long reservation) {
@@ -37,12 +42,6 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
         return parsed;
     }
 
-    /** Without reading the rest. Null for a probe. */
-    public static byte @Nullable [] ownerOf(byte[] notice) {
-        Fields in = new Fields(Span.of(notice));
-        return in.has(Notice.TO_FIELD_NUMBER) ? Parties.ownerIn(in).key() : null;
-    }
-
     /** Its {@linkplain StorageKeys#owner key}. */
     public byte[] owner() {
         return to.key();
@@ -52,18 +51,18 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
         return entry == null && release == 0 && revokedBeforeS == 0;
     }
 
-    /** As it enters a stream of the outbox. It is good until the writer is used again. */
-    public Span write(FieldWriter out, long streamsEpoch, Step step) {
-        if (!isProbe()) {
-            to.write(out, Notice.TO_FIELD_NUMBER);
-        }
-        return out.fixed64(Notice.EPOCH_FIELD_NUMBER, streamsEpoch)
-                .span(Notice.ENTRY_FIELD_NUMBER, entry == null ? Span.EMPTY : entry.bytes())
-                .integer(Notice.RELEASE_FIELD_NUMBER, release)
-                .integer(Notice.PROBE_FIELD_NUMBER, isProbe() ? 1 : 0)
-                .integer(Notice.LOG_TIME_MS_FIELD_NUMBER, step.logTimeMs())
-                .integer(Notice.SENT_MS_FIELD_NUMBER, entry == null ? step.timeMs() : 0)
-                .integer(Notice.REVOKED_BEFORE_S_FIELD_NUMBER, revokedBeforeS)
-                .lend();
+    /** As it enters a stream of the outbox. It is good until the scratch is used again. */
+    public Span write(Scratch out, long streamsEpoch, Step step) {
+        Span written = entry == null ? Span.EMPTY : entry.bytes();
+        byte[] into = out.with(StoreLimits.OWNER_BYTES + written.length());
+        int at = isProbe() ? 0 : to.put(into, 0, Notice.TO_FIELD_NUMBER);
+        at = Puts.fixed(into, at, Notice.EPOCH_FIELD_NUMBER, streamsEpoch);
+        at = Puts.span(into, at, Notice.ENTRY_FIELD_NUMBER, written);
+        at = Puts.number(into, at, Notice.RELEASE_FIELD_NUMBER, release);
+        at = Puts.number(into, at, Notice.PROBE_FIELD_NUMBER, isProbe() ? 1 : 0);
+        at = Puts.number(into, at, Notice.LOG_TIME_MS_FIELD_NUMBER, step.logTimeMs());
+        at = Puts.number(into, at, Notice.SENT_MS_FIELD_NUMBER, entry == null ? step.timeMs() : 0);
+        at = Puts.number(into, at, Notice.REVOKED_BEFORE_S_FIELD_NUMBER, revokedBeforeS);
+        return new Span(into, 0, at);
     }
 }

@@ -1,8 +1,9 @@
 package dev.tallowpay.store.requests;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -69,43 +70,37 @@ public record Movement(
         return -change - heldChange - feeChange;
     }
 
-    /** It is good until the writer is used again, like the others. */
-    public FlatEntry ownEntry(FieldWriter out, long timeMs) {
+    /** It is good until the scratch is used again, like the others. */
+    public FlatEntry ownEntry(Scratch out, long timeMs) {
         return entry(out, timeMs, to, change, heldChange, feeChange, key);
     }
 
     /** Held money leaves a shopper's balance or returns to it. An order's fee is taken once its money is the merchant's. */
-    public FlatEntry othersEntry(FieldWriter out, long timeMs, Owner from) {
+    public FlatEntry othersEntry(Scratch out, long timeMs, Owner from) {
         long amount = funder == null ? amount() : 0;
         long held = holdS == 0 ? 0 : amount;
         long fee = holdS == 0 && !terms.card() ? terms.fee() : 0;
         return entry(out, timeMs, from, amount - held - fee, held, fee, Span.EMPTY);
     }
 
-    public FlatEntry fundersEntry(FieldWriter out, long timeMs) {
+    public FlatEntry fundersEntry(Scratch out, long timeMs) {
         return entry(out, timeMs, to, amount(), 0, 0, Span.EMPTY);
     }
 
     private FlatEntry entry(
-            FieldWriter out,
-            long timeMs,
-            @Nullable Owner other,
-            long toBalance,
-            long toHeld,
-            long toFees,
-            Span ownKey) {
-        out.integer(Entry.KIND_FIELD_NUMBER, kind).sint64(Entry.TIME_MS_FIELD_NUMBER, timeMs);
-        if (other != null) {
-            other.write(out, Entry.COUNTERPARTY_FIELD_NUMBER);
-        }
-        int headBytes = out.sint64(Entry.CHANGE_FIELD_NUMBER, toBalance)
-                .sint64(Entry.HELD_CHANGE_FIELD_NUMBER, toHeld)
-                .fields(details)
-                .span(Entry.KEY_FIELD_NUMBER, ownKey)
-                .size();
-        Span bytes = out.sint64(Entry.FEE_CHANGE_FIELD_NUMBER, toFees)
-                .span(Entry.TERMS_FIELD_NUMBER, terms.bytes())
-                .lend();
+            Scratch out, long timeMs, @Nullable Owner other, long toBalance, long toHeld, long toFees, Span ownKey) {
+        byte[] into = out.with(StoreLimits.OWNER_BYTES
+                + details.length()
+                + ownKey.length()
+                + terms.bytes().length());
+        int at = Puts.number(into, 0, Entry.KIND_FIELD_NUMBER, kind);
+        at = Puts.signed(into, at, Entry.TIME_MS_FIELD_NUMBER, timeMs);
+        at = other == null ? at : other.put(into, at, Entry.COUNTERPARTY_FIELD_NUMBER);
+        at = Puts.signed(into, at, Entry.CHANGE_FIELD_NUMBER, toBalance);
+        at = Puts.signed(into, at, Entry.HELD_CHANGE_FIELD_NUMBER, toHeld);
+        int headBytes = Puts.span(into, details.copyTo(into, at), Entry.KEY_FIELD_NUMBER, ownKey);
+        at = Puts.signed(into, headBytes, Entry.FEE_CHANGE_FIELD_NUMBER, toFees);
+        Span bytes = new Span(into, 0, Puts.span(into, at, Entry.TERMS_FIELD_NUMBER, terms.bytes()));
         Span id = other == null ? Span.EMPTY : other.id();
         return new FlatEntry(
                 bytes,

@@ -1,6 +1,6 @@
 package dev.tallowpay.store.requests;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.table.StorageKeys;
@@ -13,6 +13,9 @@ import dev.tallowpay.store.table.StorageKeys;
  */
 public record Owner(byte[] key, int role, int shortHash) {
     static final Owner NOBODY = new Owner(new byte[0], 0, 0);
+
+    /** In a record: the length of its id, its slot and its hash. */
+    static final int PLACE_BYTES = 1 + Short.BYTES + Integer.BYTES;
 
     /** The party must have been checked. */
     public static Owner of(Party party) {
@@ -32,11 +35,39 @@ public record Owner(byte[] key, int role, int shortHash) {
         return StorageKeys.spread(shortHash);
     }
 
-    Span id() {
-        return Parties.idOf(StorageKeys.subject(key), role);
+    static int idBytesAt(byte[] record, int place) {
+        return Byte.toUnsignedInt(record[place]);
     }
 
-    FieldWriter write(FieldWriter out, int field) {
-        return out.begin(field).presentSpan(role, id()).end();
+    static Owner placedAt(byte[] record, int place, int role, int idAt) {
+        byte[] key = Parties.keyWith(role, idBytesAt(record, place));
+        key[0] = record[place + 1];
+        key[1] = record[place + 2];
+        int from = Parties.idAt(role);
+        System.arraycopy(record, idAt, key, from, key.length - from);
+        return new Owner(key, role, (int) Puts.INT.get(record, place + 1 + Short.BYTES));
+    }
+
+    void putPlace(byte[] record, int place) {
+        record[place] = (byte) idBytes();
+        record[place + 1] = key[0];
+        record[place + 2] = key[1];
+        Puts.INT.set(record, place + 1 + Short.BYTES, shortHash);
+    }
+
+    Span id() {
+        return new Span(key, key.length - idBytes(), idBytes());
+    }
+
+    int idBytes() {
+        return key.length - Parties.idAt(role);
+    }
+
+    /** As a {@link Party}, in the way of {@link Puts}. */
+    int put(byte[] out, int at, int field) {
+        int length = idBytes();
+        int from = Puts.begin(out, Puts.begin(out, at, field, Puts.headBytes(length) + length), role, length);
+        System.arraycopy(key, key.length - length, out, from, length);
+        return from + length;
     }
 }

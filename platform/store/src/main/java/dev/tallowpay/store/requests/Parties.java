@@ -16,7 +16,24 @@ public final class Parties {
             .map(party -> Span.of(Names.subject(party)))
             .toArray(Span[]::new);
 
+    /** Likewise, where the id begins in an owner's key. */
+    private static final int[] IDS_AT = Stream.of(PREFIXES)
+            .mapToInt(prefix -> StorageKeys.SUBJECT_AT + prefix.length())
+            .toArray();
+
     private Parties() {}
+
+    static int idAt(int role) {
+        return IDS_AT[role - 1];
+    }
+
+    /** An owner's key that still lacks its slot and its id. */
+    static byte[] keyWith(int role, int idBytes) {
+        byte[] key = new byte[idAt(role) + idBytes];
+        key[StorageKeys.SUBJECT_AT - 1] = (byte) (key.length - StorageKeys.SUBJECT_AT);
+        PREFIXES[role - 1].copyTo(key, StorageKeys.SUBJECT_AT);
+        return key;
+    }
 
     /** Of the party that is next. */
     static Owner ownerIn(Fields in) {

@@ -33,7 +33,8 @@ public final class RequestChecks {
     private RequestChecks() {}
 
     public static Request parse(byte[] bytes) {
-        Request request = Fields.parse(Request.parser(), bytes);
+        FlatCheckout record = FlatCheckout.isRecord(bytes) ? FlatCheckout.read(bytes) : null;
+        Request request = record == null ? Fields.parse(Request.parser(), bytes) : record.toRequest();
         checkAmount(request.getOpeningCredit());
         checkTime(request.getAfterMs());
         Command command = request.getCommand();

@@ -11,7 +11,7 @@ import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
-import java.util.ArrayList;
+import dev.tallowpay.store.requests.Sends;
 import java.util.List;
 
 /**
@@ -23,7 +23,7 @@ public final class Inbox {
     /** The owners that are open on this shard. */
     public interface Owners {
         /** Brings what these notices will read into the processor's cache. */
-        void prefetch(List<FlatNotice> notices);
+        void prefetch(Sends sends);
 
         void take(FlatNotice notice);
     }
@@ -43,8 +43,7 @@ public final class Inbox {
     }
 
     public Receipts deliver(Deliver deliver) {
-        List<List<FlatNotice>> opened =
-                deliver.getParcelsList().stream().map(this::open).toList();
+        List<Sends> opened = deliver.getParcelsList().stream().map(this::open).toList();
         Receipts.Builder receipts = Receipts.newBuilder();
         for (int i = 0; i < opened.size(); i++) {
             receipts.addReceipts(take(deliver.getParcels(i), opened.get(i)));
@@ -52,7 +51,8 @@ public final class Inbox {
         return receipts.build();
     }
 
-    private Receipt.Builder take(Parcel parcel, List<FlatNotice> sends) {
+    private Receipt.Builder take(Parcel parcel, Sends opened) {
+        List<FlatNotice> sends = opened.notices();
         shard.hearOf(parcel.getSource());
         Link link = links.with(parcel.getSource());
         Lineage received = link.received();
@@ -63,7 +63,7 @@ public final class Inbox {
         }
         long epoch = parcel.getRecollection().getAcknowledged().getEpoch();
 
-        owners.prefetch(sends);
+        owners.prefetch(opened);
         long sequence = parcel.getFirstSequence() - 1;
         boolean misdirected = false;
         for (int i = 0; i < sends.size(); i++) {
@@ -78,9 +78,9 @@ public final class Inbox {
                     record.setPassedOn(record.getPassedOn() + 1);
                     misdirected = true;
                 }
-                link.receive(send.epoch(), sequence, epoch, parcel.getSends(i));
+                link.receive(send.epoch(), sequence, epoch, opened.checksumOf(i));
             } else {
-                link.receiveAgain(send.epoch(), sequence, parcel.getSends(i));
+                link.receiveAgain(send.epoch(), sequence, opened.checksumOf(i));
             }
             epoch = send.epoch();
         }
@@ -99,16 +99,14 @@ public final class Inbox {
                 .setThroughSequence(vouched ? sequence : received.sequence());
     }
 
-    private List<FlatNotice> open(Parcel parcel) {
+    private Sends open(Parcel parcel) {
         InvalidRequest.unless(
                 parcel.getDestination() == shard.number()
-                        && (!shard.isClosed() || parcel.getSendsCount() == 0)
+                        && (!shard.isClosed()
+                                || (parcel.getSendsCount() == 0
+                                        && parcel.getPacked().isEmpty()))
                         && Integer.compareUnsigned(parcel.getSource(), Placement.SLOTS) < 0,
                 "a parcel is not for this shard");
-        List<FlatNotice> sends = new ArrayList<>(parcel.getSendsCount());
-        for (ByteString bytes : parcel.getSendsList()) {
-            sends.add(FlatNotice.parse(bytes.toByteArray()));
-        }
-        return sends;
+        return Sends.of(parcel);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.settlement;
 
-import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Recollection;
 import dev.tallowpay.store.api.v4.LinkRecord;
@@ -9,7 +8,6 @@ import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +27,6 @@ public final class Link {
 
     private Mark acknowledged;
     private int receivedChecksum;
-
-    /** The last send that was new here, until its checksum is needed. */
-    private @Nullable ByteString unsummed;
 
     private long epochTerm;
     private long comparedTerm;
@@ -85,43 +80,29 @@ public final class Link {
     }
 
     /** Notes a send that is new here. The one before it, in its sender's history, had {@code epochBefore}. */
-    public void receive(long epoch, long sequence, long epochBefore, ByteString send) {
+    public void receive(long epoch, long sequence, long epochBefore, int checksum) {
         if (epochBefore != received.epoch() || sequence != received.sequence() + 1) {
             forks.add(received.last());
         }
         received.add(epoch, sequence);
-        unsummed = send;
+        receivedChecksum = checksum;
     }
 
     /**
      * Notes a send that is known here by its name. A source that goes back with its memory stays in its epoch, and gives such names to
      * other sends. This shard then recollects the first by its checksum, as a send that the source lacks.
      */
-    public void receiveAgain(long epoch, long sequence, ByteString send) {
+    public void receiveAgain(long epoch, long sequence, int checksum) {
         if (epoch == received.epoch()
                 && sequence == received.sequence()
-                && receivedChecksum() != 0
-                && receivedChecksum != checksum(send)) {
+                && receivedChecksum != 0
+                && receivedChecksum != checksum) {
             forks.add(Mark.newBuilder()
                     .setEpoch(receivedChecksum)
                     .setSequence(sequence)
                     .build());
-            receivedChecksum = checksum(send);
+            receivedChecksum = checksum;
         }
-    }
-
-    private int receivedChecksum() {
-        if (unsummed != null) {
-            receivedChecksum = checksum(unsummed);
-            unsummed = null;
-        }
-        return receivedChecksum;
-    }
-
-    private static int checksum(ByteString send) {
-        CRC32C crc = new CRC32C();
-        crc.update(send.toByteArray());
-        return (int) crc.getValue();
     }
 
     /** The last send has an entry of this time, which may be earlier than those before it. */
@@ -202,7 +183,6 @@ public final class Link {
             unmet.getReceivedList().forEach(sent::writeOff);
             unmet = null;
             receivedChecksum = 0;
-            unsummed = null;
             epochTerm = 0;
             comparedTerm = 0;
         }
@@ -212,7 +192,7 @@ public final class Link {
         LinkRecord.Builder record = LinkRecord.newBuilder()
                 .setRecollection(recollection().toByteString())
                 .setLastSent(sent.last().toByteString())
-                .setReceivedCrc32C(receivedChecksum())
+                .setReceivedCrc32C(receivedChecksum)
                 .setResumedAfter(resumedAfter)
                 .setEpochTerm(epochTerm)
                 .setPassedOnThrough(passedOnThrough)

@@ -1,7 +1,6 @@
 package dev.tallowpay.store.settlement;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Parcel;
@@ -17,6 +16,7 @@ import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
+import dev.tallowpay.store.requests.Scratch;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.table.Feed;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public final class Outbox {
     private final Links links;
     private final Probes probes;
     private final Step step;
-    private final FieldWriter writer = new FieldWriter();
+    private final Scratch writer = new Scratch();
     private final PerShard<OutboxStream> streams;
 
     /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */

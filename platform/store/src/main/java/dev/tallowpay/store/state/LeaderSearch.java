@@ -16,6 +16,7 @@ import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.RequestChecks;
+import dev.tallowpay.store.requests.Sends;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,6 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader finds out about commands before it logs them, so that applying waits for no disk. For any thread. */
 final class LeaderSearch {
+    /** What one search adds to each of its commands. */
+    private record Search(long before, boolean logsRecords, FieldWriter out) {
+        FieldWriter logged(byte[] request, Span recalled) {
+            return out.fields(Span.of(request))
+                    .presentInteger(Request.SEARCHED_BEFORE_FIELD_NUMBER, before)
+                    .span(Request.RECALLED_FIELD_NUMBER, recalled);
+        }
+    }
+
     private final Parts parts;
     private final RecentHistory recent;
     private final GroupRecord.Builder record;
@@ -44,8 +54,9 @@ final class LeaderSearch {
         }
         @Nullable FlatCheckout[] flat = new FlatCheckout[commands.size()];
         List<FlatCheckout> checkouts = new ArrayList<>(flat.length);
+        FieldWriter out = new FieldWriter();
         for (int i = 0; i < flat.length; i++) {
-            FlatCheckout checkout = FlatCheckout.of(commands.get(i));
+            FlatCheckout checkout = FlatCheckout.ofRequest(commands.get(i), searchedBefore, out);
             flat[i] = checkout;
             if (checkout != null) {
                 checkouts.add(checkout);
@@ -55,58 +66,84 @@ final class LeaderSearch {
         BitSet maybeCold = fetchRows ? parts.fetches.mayHaveAnyFor(checkouts) : new BitSet();
 
         List<Prepared> prepared = new ArrayList<>(flat.length);
-        FieldWriter out = new FieldWriter();
+        Search search = new Search(searchedBefore, record.getFormat() >= KnownCommands.RECORD_FORMAT, out);
         int nth = 0;
         for (int i = 0; i < flat.length; i++) {
-            boolean other = flat[i] == null;
-            boolean looksForRows = other ? fetchRows : maybeCold.get(nth);
-            boolean recalls = other || maybeSealed.get(nth);
-            prepared.add(prepare(commands.get(i), flat[i], looksForRows, recalls, searchedBefore, out));
-            nth += other ? 0 : 1;
+            FlatCheckout checkout = flat[i];
+            prepared.add(
+                    checkout == null
+                            ? prepare(search, commands.get(i), fetchRows)
+                            : prepare(search, commands.get(i), checkout, maybeCold.get(nth), maybeSealed.get(nth)));
+            nth += checkout == null ? 0 : 1;
         }
         return prepared;
     }
 
     private Prepared prepare(
-            byte[] command,
-            @Nullable FlatCheckout checkout,
-            boolean looksForRows,
-            boolean recalls,
-            long searchedBefore,
-            FieldWriter out) {
+            Search search, byte[] command, FlatCheckout checkout, boolean looksForRows, boolean recalls) {
+        List<Fetch> fetches = looksForRows ? parts.fetches.of(checkout) : List.of();
+        Span recalled;
+        try {
+            recalled = recalls ? Span.of(parts.recall.of(checkout).toByteArray()) : Span.EMPTY;
+        } catch (NotInMemory e) {
+            return cold(fetches, e);
+        }
+        if (!fetches.isEmpty()) {
+            return new Prepared.Cold(fetches);
+        }
+        if (search.logsRecords() && recalled.length() == 0) {
+            return new Prepared.Ready(checkout.record(), true);
+        }
+        byte[] logged = search.logged(command, recalled)
+                .span(Request.SERIAL_FIELD_NUMBER, Span.of(checkout.serial()))
+                .finish();
+        return new Prepared.Ready(logged, !recalls && checkout.format() <= record.getFormat());
+    }
+
+    private Prepared prepare(Search search, byte[] command, boolean looksForRows) {
         List<Fetch> fetches = List.of();
         Span recalled = Span.EMPTY;
-        Span serial = Span.EMPTY;
         long roomBytes = 0;
         try {
-            Command parsed =
-                    checkout == null ? RequestChecks.parse(command).getCommand() : Command.getDefaultInstance();
-            if (looksForRows) {
-                fetches = fetchesFor(checkout, parsed);
+            Request request = RequestChecks.parse(command);
+            Command parsed = request.getCommand();
+            if (parsed.hasDeliver()) {
+                Sends[] parcels = Sends.of(parsed.getDeliver());
+                fetches = looksForRows ? parts.fetches.of(parcels) : fetches;
+                if (fetches.isEmpty() && search.logsRecords()) {
+                    return packed(request.toBuilder().setSearchedBefore(search.before()), parcels);
+                }
+            } else if (looksForRows) {
+                fetches = fetchesFor(parsed);
             }
-            if (recalls) {
-                recalled = Span.of((checkout == null ? recall(parsed) : parts.recall.of(checkout)).toByteArray());
-            }
-            if (checkout != null) {
-                serial = Span.of(checkout.serial());
-            } else if (parsed.hasReserve() && record.getFormat() >= KnownCommands.ROOM_FORMAT) {
+            recalled = Span.of(recall(parsed).toByteArray());
+            if (parsed.hasReserve() && record.getFormat() >= KnownCommands.ROOM_FORMAT) {
                 roomBytes = Reservations.ROOM_BYTES;
             }
         } catch (InvalidRequest e) {
             // Applying turns it down for the same reason, before it needs any history.
         } catch (NotInMemory e) {
-            fetches = Stream.concat(fetches.stream(), e.fetches().stream()).toList();
+            return cold(fetches, e);
         }
         if (!fetches.isEmpty()) {
             return new Prepared.Cold(fetches);
         }
-        out.fields(Span.of(command))
-                .presentInteger(Request.SEARCHED_BEFORE_FIELD_NUMBER, searchedBefore)
-                .span(Request.RECALLED_FIELD_NUMBER, recalled)
-                .span(Request.SERIAL_FIELD_NUMBER, serial)
-                .integer(Request.RESERVATION_ROOM_BYTES_FIELD_NUMBER, roomBytes);
-        return new Prepared.Ready(
-                out.finish(), checkout != null && !recalls && checkout.format() <= record.getFormat());
+        byte[] logged = search.logged(command, recalled)
+                .integer(Request.RESERVATION_ROOM_BYTES_FIELD_NUMBER, roomBytes)
+                .finish();
+        return new Prepared.Ready(logged, false);
+    }
+
+    private static Prepared cold(List<Fetch> rows, NotInMemory history) {
+        return new Prepared.Cold(
+                Stream.concat(rows.stream(), history.fetches().stream()).toList());
+    }
+
+    private static Prepared packed(Request.Builder logged, Sends[] parcels) {
+        for (int i = 0; i < parcels.length; i++) {
+            logged.getCommandBuilder().getDeliverBuilder().setParcels(i, parcels[i].packed());
+        }
+        return new Prepared.Ready(logged.build().toByteArray(), false);
     }
 
     /** An open hold has all that its capture or void needs, so neither waits for the archive to give its sale. */
@@ -124,18 +161,18 @@ final class LeaderSearch {
 
     List<Fetch> fetchesFor(byte[] command) {
         try {
-            FlatCheckout checkout = FlatCheckout.of(command);
-            return fetchesFor(
-                    checkout,
-                    checkout == null ? RequestChecks.parse(command).getCommand() : Command.getDefaultInstance());
+            FlatCheckout checkout = FlatCheckout.of(command, new FieldWriter());
+            return checkout == null
+                    ? fetchesFor(RequestChecks.parse(command).getCommand())
+                    : parts.fetches.of(checkout);
         } catch (InvalidRequest e) {
             return List.of();
         }
     }
 
-    private List<Fetch> fetchesFor(@Nullable FlatCheckout checkout, Command otherwise) {
+    private List<Fetch> fetchesFor(Command command) {
         try {
-            return checkout == null ? parts.fetches.of(otherwise) : parts.fetches.of(checkout);
+            return parts.fetches.of(command);
         } catch (InvalidRequest e) {
             return List.of();
         }

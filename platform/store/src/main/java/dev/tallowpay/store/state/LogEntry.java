@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.RequestHeads;
@@ -31,15 +32,21 @@ public record LogEntry(
 
     public static List<@Nullable FlatCheckout> checkoutsAmong(List<byte[]> commands) {
         List<@Nullable FlatCheckout> checkouts = new ArrayList<>(commands.size());
+        FieldWriter scratch = new FieldWriter();
         for (byte[] command : commands) {
-            checkouts.add(FlatCheckout.of(command));
+            checkouts.add(FlatCheckout.of(command, scratch));
         }
         return checkouts;
     }
 
     /** The group's time at this entry. */
     public long timeAfter(long earlierMillis) {
-        return timeAfter(earlierMillis, clockMillis, commands);
+        long time = timeAfter(earlierMillis, clockMillis, List.of());
+        for (int i = 0; i < commands.size(); i++) {
+            FlatCheckout checkout = checkouts.get(i);
+            time = Math.max(time, checkout == null ? RequestHeads.afterMs(commands.get(i)) : checkout.afterMs());
+        }
+        return time;
     }
 
     public static long timeAfter(long earlierMillis, long clockMillis, List<byte[]> commands) {

@@ -3,7 +3,7 @@ package dev.tallowpay.store.table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.rpc.wire.FieldReader;
-import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.ChunkRecord;
 import java.util.Arrays;
@@ -13,8 +13,6 @@ import java.util.Arrays;
  */
 final class OpenChunk {
     private static final int FIELD = ChunkRecord.ENTRIES_FIELD_NUMBER;
-
-    private final FieldWriter writer = new FieldWriter();
 
     /** Only ever written past the last entry, so what is read can share it. */
     private byte[] bytes = {};
@@ -40,11 +38,12 @@ final class OpenChunk {
     }
 
     void add(Span entry) {
-        Span field = writer.presentSpan(FIELD, entry).lend();
-        if (starts[first + count] + field.length() > bytes.length || first + count + 1 == starts.length) {
-            moveWithRoomFor(field.length());
+        int most = Puts.HEAD_BYTES + entry.length();
+        if (starts[first + count] + most > bytes.length || first + count + 1 == starts.length) {
+            moveWithRoomFor(most);
         }
-        starts[first + count + 1] = field.copyTo(bytes, starts[first + count]);
+        starts[first + count + 1] =
+                entry.copyTo(bytes, Puts.begin(bytes, starts[first + count], FIELD, entry.length()));
         count++;
     }
 

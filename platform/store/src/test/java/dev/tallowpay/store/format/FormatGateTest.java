@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.requests.FlatCheckout;
@@ -96,7 +97,7 @@ class FormatGateTest {
         for (int change = 0; change < whole.length << Byte.SIZE; change++) {
             byte[] command = whole.clone();
             command[change >> Byte.SIZE] = (byte) change;
-            if (FlatCheckout.of(command) != null) {
+            if (FlatCheckout.of(command, new FieldWriter()) != null) {
                 flat++;
                 assertThat(KnownCommands.OF_THIS_BUILD.unknownIn(command, KnownCommands.BASE_FORMAT))
                         .isEmpty();

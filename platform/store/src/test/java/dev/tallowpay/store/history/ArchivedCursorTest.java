@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.records.HistoryPiece;
 import dev.tallowpay.store.history.records.SlotPiece;
@@ -25,8 +26,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of a cursor whose event is only in the archive. */
+@ParameterizedClass(name = "format {0}")
+@ValueSource(ints = {KnownCommands.RECORD_FORMAT - 1, KnownCommands.RECORD_FORMAT})
 class ArchivedCursorTest {
     private static final Party MERCHANT = Names.merchant("m");
     private static final Entry FIRST = payout(1);
@@ -36,9 +41,10 @@ class ArchivedCursorTest {
     private final FileHistory source;
     private final FileHistory target;
 
-    ArchivedCursorTest(@TempDir Path root) throws IOException {
+    ArchivedCursorTest(int format, @TempDir Path root) throws IOException {
         source = open(root.resolve("source"));
         target = open(root.resolve("target"));
+        source.enterFormat(format);
         source.seal(
                 0,
                 5,
@@ -100,13 +106,14 @@ class ArchivedCursorTest {
         return fetching(() -> history.hasEntry(MERCHANT, sequence, EventDigests.of(entry)));
     }
 
-    /** They keep nothing in that index for a payout. */
+    /** They keep nothing in that index for a payout, and only a block in any value. */
     private static void asEarlierReleasesIndexIt(SlotPiece.Builder slot) {
         List<Long> items = List.copyOf(slot.getItemsList());
         slot.clearItems();
         for (int at = 0; at < items.size(); at += Pieces.ITEM_NUMBERS) {
             if (items.get(at) != IndexKind.CREDITS.ordinal()) {
-                slot.addAllItems(items.subList(at, at + Pieces.ITEM_NUMBERS));
+                int valueAt = at + Pieces.ITEM_NUMBERS - 1;
+                slot.addAllItems(items.subList(at, valueAt)).addItems(items.get(valueAt) & Integer.MAX_VALUE);
             }
         }
     }

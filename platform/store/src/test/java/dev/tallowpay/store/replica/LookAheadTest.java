@@ -30,7 +30,10 @@ class LookAheadTest {
     @Test
     void fetchesManyAtOnceForAWhileAfterTheDiskWasInTheWay() {
         LookAhead lookAhead = new LookAhead(state(), () -> nowNanos);
-        Batch batch = Batch.newBuilder().addCommands(ByteString.EMPTY).build();
+        Batch batch = Batch.newBuilder()
+                .addCommands(ByteString.EMPTY)
+                .addDeadlineMicros(1)
+                .build();
         Entry entry = Entry.newBuilder().setPayload(batch.toByteString()).build();
         List<Applier.Committed> entries = Collections.nCopies(COMMANDS, new Applier.Committed(1, entry, List.of()));
 

@@ -17,6 +17,7 @@ import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.model.ModelGroup;
+import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
@@ -176,7 +177,7 @@ class ModelTest {
         commands.forEach(command -> late.addAll(state.fetchesFor(command)));
         while (random.nextInt(15) == 0) {
             byte[] seal = seal().toBuilder()
-                    .setSearchedBefore(Request.parseFrom(commands.getFirst()).getSearchedBefore())
+                    .setSearchedBefore(RequestChecks.parse(commands.getFirst()).getSearchedBefore())
                     .build()
                     .toByteArray();
             append(shard, List.of(seal));

@@ -25,6 +25,7 @@ public final class BlockIndexer implements BlockVisitor {
     private final long seed;
     private final int segment;
     private final Placer placer;
+    private boolean digestsInPages;
     private int block;
     private Span subject = Span.EMPTY;
     private boolean isShopper;
@@ -39,6 +40,12 @@ public final class BlockIndexer implements BlockVisitor {
         this.segment = segment;
         this.placer = placer;
         block = firstBlock;
+    }
+
+    /** From format 7, one item says where an owner's entries end and what the last of them is. */
+    public BlockIndexer withDigestsInPages(boolean inPages) {
+        digestsInPages = inPages;
+        return this;
     }
 
     public int nextBlock() {
@@ -108,8 +115,12 @@ public final class BlockIndexer implements BlockVisitor {
 
     private void endOwner() throws IOException {
         if (last != null) {
-            items.add(IndexKind.PAGES, slot, ownerHash, lastSequence, block);
-            addCredit(IndexHashes.lastEntry(seed, ownerHash, lastSequence, last.digest(digests)));
+            long digest = last.digest(digests);
+            long value = digestsInPages ? ItemCursor.pageValue(block, digest) : block;
+            items.add(IndexKind.PAGES, slot, ownerHash, lastSequence, value);
+            if (!digestsInPages) {
+                addCredit(IndexHashes.lastEntry(seed, ownerHash, lastSequence, digest));
+            }
             last = null;
         }
     }

@@ -7,11 +7,11 @@ public enum IndexKind {
     /** The hash of an owner and its key's serial, and a block. It also finds a shopper's order. */
     KEYS(false),
     /**
-     * The hash of an owner and of an order or a top-up, and a block. Also the hash of each owner's last entry in a block, which
-     * earlier releases keep and never ask for.
+     * The hash of an owner and of an order or a top-up, and a block. Up to format 6, also the hash of each owner's last
+     * entry in a block, which earlier releases keep and never ask for.
      */
     CREDITS(false),
-    /** The hash of an owner, the last of its sequences in a block, and that block. */
+    /** The hash of an owner, the last of its sequences in a block, and that block. From format 7, with some of that entry's digest. */
     PAGES(true);
 
     /** A constant, so that the compiler need not divide. */

@@ -32,6 +32,17 @@ public abstract class ItemCursor {
         return (int) (IndexKind.of(partition).hasValues() ? value : rank);
     }
 
+    /** For an item of {@link IndexKind#PAGES}: whether it vouches for this digest of its entry. */
+    public final boolean hasDigest(long digest) {
+        long kept = value >>> Integer.SIZE;
+        return kept != 0 && kept == pageValue(0, digest) >>> Integer.SIZE;
+    }
+
+    /** A wrong entry has one chance in 2^31. One more bit would cost the item a byte. */
+    static long pageValue(int block, long digest) {
+        return digest >>> (Integer.SIZE + 1) << Integer.SIZE | block;
+    }
+
     /** The run that the item was read from, if any. */
     @Nullable
     RunFile source() {

@@ -8,6 +8,7 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.Prepared;
@@ -50,8 +51,8 @@ class CheckoutCostTest {
             }
             commit(state, List.of(Build.seal()));
         }
-        assertThat(searching / CHECKOUTS).as("bytes allocated to search").isLessThan(2_400);
-        assertThat(applying / CHECKOUTS).as("bytes allocated to apply").isLessThan(3_400);
+        assertThat(searching / CHECKOUTS).as("bytes allocated to search").isLessThan(2_700);
+        assertThat(applying / CHECKOUTS).as("bytes allocated to apply").isLessThan(2_200);
         assertThat(logged / CHECKOUTS).as("bytes of commands").isLessThan(240);
         assertThat(sent / CHECKOUTS).as("bytes of parcels").isLessThan(92);
         assertThat(bytesIn(folder) / CHECKOUTS).as("bytes on disk").isLessThan(305);
@@ -84,13 +85,14 @@ class CheckoutCostTest {
         long before = THREADS.getCurrentThreadAllocatedBytes();
         List<Prepared> prepared = state.prepare(asked, true);
         searching += THREADS.getCurrentThreadAllocatedBytes() - before;
+        RecordRun run = new RecordRun();
         for (Prepared each : prepared) {
             byte[] command = asked.get(commands.size());
             commands.add(
                     each instanceof Prepared.Ready ready
                             ? ready.command()
                             : NotInMemory.await(() -> state.prepare(command, false)));
-            logged += commands.getLast().length;
+            logged += run.shorten(commands.getLast()).size();
         }
         long index = state.appliedIndex() + 1;
         before = THREADS.getCurrentThreadAllocatedBytes();

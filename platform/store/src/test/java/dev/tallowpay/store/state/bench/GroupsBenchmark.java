@@ -3,7 +3,6 @@ package dev.tallowpay.store.state.bench;
 import static dev.tallowpay.store.state.Build.ownersOn;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.sun.management.ThreadMXBean;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
@@ -15,6 +14,7 @@ import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.replica.Entries;
+import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.RocksStateMachine;
@@ -137,8 +137,9 @@ public final class GroupsBenchmark {
                 .setFormat(state.format())
                 .setLogTimeMicros(1_000 * millis)
                 .setTimeMs(START_MILLIS + millis);
+        RecordRun run = new RecordRun();
         for (byte[] command : count("search", () -> search(state, asked))) {
-            batch.addCommands(UnsafeByteOperations.unsafeWrap(command)).addDeadlineMicros(1_000 * (millis + 2_000));
+            batch.addCommands(run.shorten(command)).addDeadlineMicros(1_000 * (millis + 2_000));
         }
         ByteString payload = batch.build().toByteString();
         spent.merge("logged bytes", (double) payload.size(), Double::sum);

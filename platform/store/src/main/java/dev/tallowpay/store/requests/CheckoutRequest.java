@@ -1,0 +1,200 @@
+package dev.tallowpay.store.requests;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.v4.Checkout;
+import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.OrderLine;
+import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.api.v4.Write;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a request for a {@link Checkout} where it lies, and makes a {@link FlatCheckout} of it. */
+final class CheckoutRequest {
+    private static final long NOT_SEARCHED = FlatCheckout.NOT_SEARCHED;
+
+    long openingCredit;
+    long afterMs;
+    long searchedBefore = NOT_SEARCHED;
+    Owner shopper = Owner.NOBODY;
+    Owner merchant = Owner.NOBODY;
+    Span key = Span.EMPTY;
+    Span requestId = Span.EMPTY;
+    long total;
+    boolean clearsCart;
+    long epoch;
+
+    private Span serial = Span.EMPTY;
+
+    /** The checkout's fields from its first line on. */
+    private Span lines = Span.EMPTY;
+
+    private Span reference = Span.EMPTY;
+    private long holdS;
+    private long reservation;
+    private FlatTerms terms = FlatTerms.NONE;
+
+    private CheckoutRequest() {}
+
+    /** Null for any other request, for one whose key was recalled, and for one that is invalid or oddly encoded. */
+    static @Nullable CheckoutRequest of(byte[] request) {
+        try {
+            CheckoutRequest checkout = new CheckoutRequest();
+            return checkout.readRequest(new Fields(Span.of(request))) ? checkout : null;
+        } catch (InvalidRequest e) {
+            return null;
+        }
+    }
+
+    /** Whether it has nothing that a leader adds. */
+    boolean isAsSent() {
+        return searchedBefore == NOT_SEARCHED && serial.length() == 0;
+    }
+
+    /** Whether its entries have more than lines and a reference. */
+    boolean hasExtras() {
+        return holdS != 0 || reservation != 0 || terms.exist();
+    }
+
+    byte[] serial() {
+        return serial.length() == Names.SERIAL_BYTES ? serial.toByteArray() : Names.serialOfSpelling(spelling());
+    }
+
+    /** The fields of an {@link Entry} that both sides have. */
+    FieldWriter writeShared(FieldWriter out, byte[] ownSerial) {
+        out.span(Entry.SERIAL_FIELD_NUMBER, Span.of(ownSerial));
+        for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
+            out.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
+        }
+        out.span(Entry.REFERENCE_FIELD_NUMBER, reference);
+        return hasExtras()
+                ? out.integer(Entry.HOLD_S_FIELD_NUMBER, holdS)
+                        .integer(Entry.RESERVATION_FIELD_NUMBER, reservation)
+                        .span(Entry.TERMS_FIELD_NUMBER, terms.bytes())
+                : out;
+    }
+
+    private boolean readRequest(Fields in) {
+        openingCredit = RequestChecks.checkAmount(in.number(Request.OPENING_CREDIT_FIELD_NUMBER));
+        afterMs = RequestChecks.checkTime(in.number(Request.AFTER_MS_FIELD_NUMBER));
+        if (!in.has(Request.COMMAND_FIELD_NUMBER)) {
+            return false;
+        }
+        int outer = in.enter();
+        if (in.restBytes() > StoreLimits.REQUEST_BYTES || !in.has(Command.WRITE_FIELD_NUMBER) || !readWrite(in)) {
+            return false;
+        }
+        in.leave(outer);
+        if (in.hasNumber(Request.SEARCHED_BEFORE_FIELD_NUMBER)) {
+            searchedBefore = in.number();
+            Fields.check(searchedBefore != NOT_SEARCHED);
+        }
+        if (in.has(Request.SERIAL_FIELD_NUMBER)) {
+            serial = in.bytes();
+        }
+        return in.isAtEnd();
+    }
+
+    private boolean readWrite(Fields in) {
+        int outer = in.enter();
+        Fields.check(in.has(Write.OWNER_FIELD_NUMBER));
+        shopper = Parties.ownerIn(in);
+        Fields.check(in.has(Write.KEY_FIELD_NUMBER));
+        readKey(in);
+        if (shopper.role() != Party.SHOPPER_FIELD_NUMBER || !in.has(Write.CHECKOUT_FIELD_NUMBER)) {
+            return false;
+        }
+        readCheckout(in);
+        epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
+        in.leave(outer);
+        return true;
+    }
+
+    private void readKey(Fields in) {
+        int outer = in.enter();
+        key = in.rest();
+        Fields.check(in.has(Key.TEXT_FIELD_NUMBER));
+        checkText(in);
+        if (in.has(Key.FINGERPRINT_FIELD_NUMBER)) {
+            in.skip();
+        }
+        if (in.has(Key.REQUEST_ID_FIELD_NUMBER)) {
+            requestId = checkText(in);
+        }
+        in.leave(outer);
+    }
+
+    /** Returns the {@link Text}. */
+    private static Span checkText(Fields in) {
+        int outer = in.enter();
+        Span text = in.rest();
+        if (in.has(Text.UUID_FIELD_NUMBER)) {
+            Fields.check(in.skip() == RequestChecks.UUID_BYTES);
+        } else if (in.has(Text.BASE64URL_FIELD_NUMBER)) {
+            in.skip();
+        } else {
+            Fields.check(in.has(Text.UTF8_FIELD_NUMBER));
+            in.skipText();
+        }
+        in.leave(outer);
+        return text;
+    }
+
+    /** As {@link Names#spell} does, in UTF-8. */
+    private byte[] spelling() {
+        Fields text = new Fields(FieldReader.spanOf(key, Key.TEXT_FIELD_NUMBER));
+        if (text.has(Text.UUID_FIELD_NUMBER)) {
+            Span uuid = text.bytes();
+            ByteBuffer bits = ByteBuffer.wrap(uuid.array(), uuid.offset(), uuid.length());
+            return new UUID(bits.getLong(), bits.getLong()).toString().getBytes(ISO_8859_1);
+        }
+        if (text.has(Text.BASE64URL_FIELD_NUMBER)) {
+            return Base64.getUrlEncoder().encode(text.bytes().toByteArray());
+        }
+        Fields.check(text.has(Text.UTF8_FIELD_NUMBER));
+        return text.bytes().toByteArray();
+    }
+
+    private void readCheckout(Fields in) {
+        int outer = in.enter();
+        Fields.check(in.has(Checkout.MERCHANT_FIELD_NUMBER));
+        merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text());
+        lines = in.rest();
+        while (in.has(Checkout.LINES_FIELD_NUMBER)) {
+            total = RequestChecks.checkAmount(total + amountOf(in));
+        }
+        if (in.has(Checkout.REFERENCE_FIELD_NUMBER)) {
+            reference = in.text();
+        }
+        holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
+        clearsCart = in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0;
+        reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
+        terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
+        total = terms.totalWith(total);
+        in.leave(outer);
+    }
+
+    /** Checks the {@link OrderLine} that is next. */
+    static long amountOf(Fields line) {
+        int outer = line.enter();
+        if (line.has(OrderLine.SKU_FIELD_NUMBER)) {
+            line.skipText();
+        }
+        int quantity = (int) line.number(OrderLine.QUANTITY_FIELD_NUMBER);
+        long price = line.number(OrderLine.PRICE_FIELD_NUMBER);
+        line.leave(outer);
+        return RequestChecks.amountOf(quantity, price);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tallowpay.store.requests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Notice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class SendsTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void packingKeepsEveryNoticeAndItsChecksum() {
+        Parcel sent = parcelOf(2_000);
+        Parcel packed = Sends.of(sent).packed();
+
+        assertThat(packed.getSendsCount()).as("left as they came").isBetween(500, 1_500);
+        assertThat(describe(Sends.of(packed))).isEqualTo(describe(Sends.of(sent)));
+    }
+
+    @Test
+    void aPackedParcelWithAnyBitChangedOrASendMissingIsInvalid() {
+        Parcel packed = Sends.of(parcelOf(8)).packed();
+        List<Parcel> damaged =
+                new ArrayList<>(List.of(packed.toBuilder().clearSends().build()));
+        for (int at = 0; at < Math.min(500, packed.getPacked().size()); at++) {
+            byte[] bytes = packed.getPacked().toByteArray();
+            bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            damaged.add(packed.toBuilder().setPacked(ByteString.copyFrom(bytes)).build());
+        }
+        damaged.forEach(parcel -> assertThatThrownBy(() -> Sends.of(parcel)).isInstanceOf(InvalidRequest.class));
+    }
+
+    private Parcel parcelOf(int sends) {
+        Parcel.Builder parcel = Parcel.newBuilder();
+        for (int i = 0; i < sends; i++) {
+            Notice.Builder notice = Notice.newBuilder()
+                    .setTo(seldom() ? Names.shopper(name(247)) : Names.merchant(name(246)))
+                    .setEpoch(-random.nextInt(2))
+                    .setLogTimeMs(i);
+            parcel.addSends((seldom() ? notice.setRelease(1) : notice.setEntry(entry()))
+                    .build()
+                    .toByteString());
+        }
+        return parcel.build();
+    }
+
+    private Entry.Builder entry() {
+        return Entry.newBuilder()
+                .setKind(seldom() ? Entry.Kind.PAYOUT : Entry.Kind.ORDER)
+                .setTimeMs(random.nextInt(2) * 1_800_000_000_000L)
+                .setCounterparty(Names.shopper(name(247)))
+                .setChange(seldom() ? 1L << random.nextInt(30, 33) : random.nextInt(-1, 300))
+                .setHeldChange(seldom() ? 1 : 0)
+                .setSerial(seldom() ? ByteString.EMPTY : Names.serial(Names.text(name(9))))
+                .setReference("r".repeat(seldom() ? random.nextInt(65_400, 65_600) : 1))
+                .setHoldS(seldom() ? 1 : 0)
+                .setReservation(seldom() ? 1 : 0);
+    }
+
+    private String name(int longest) {
+        return "n".repeat(seldom() ? longest - random.nextInt(9) : random.nextInt(1, longest));
+    }
+
+    private boolean seldom() {
+        return random.nextInt(12) == 0;
+    }
+
+    private static List<List<Object>> describe(Sends sends) {
+        List<List<Object>> all = new ArrayList<>();
+        for (FlatNotice notice : sends.notices()) {
+            List<Object> one = new ArrayList<>(List.of(
+                    sends.checksumOf(all.size()),
+                    Arrays.toString(notice.owner()),
+                    notice.to().role(),
+                    notice.to().hash(),
+                    notice.epoch(),
+                    notice.release()));
+            FlatEntry entry = notice.entry();
+            if (entry != null) {
+                one.addAll(List.of(entry.kind(), entry.timeMs(), entry.change(), entry.heldChange()));
+                one.addAll(List.of(entry.holdS(), entry.reservation(), entry.tailBytes()));
+                for (Span span : List.of(entry.bytes(), entry.counterparty(), entry.serial())) {
+                    one.add(ByteString.copyFrom(span.toByteArray()));
+                }
+            }
+            all.add(one);
+        }
+        return all;
+    }
+}

@@ -55,6 +55,7 @@ public final class FileLog implements Storage, AutoCloseable {
     private volatile End durableEnd;
 
     private long condemnedThrough;
+    private int frameVersion = LogFormat.PLAIN_VERSION;
 
     private FileLog(Path folder, int segmentBytes, Disk disk, Executor owner, LogIndex index) {
         this.folder = folder;
@@ -198,7 +199,7 @@ public final class FileLog implements Storage, AutoCloseable {
         Segment segment = index.segments().getLast();
         int offset = segment.bytes();
         ByteBuffer sealed = frame.flip();
-        LogFormat.sealFrame(sealed, segment.number(), offset);
+        LogFormat.sealFrame(sealed, segment.number(), offset, frameVersion);
         segment.grewBy(sealed.limit());
         frame = spare.clear();
         spare = sealed.capacity() <= KEPT_BUFFER_BYTES ? sealed : ByteBuffer.allocate(FRAME_BUFFER_BYTES);
@@ -210,6 +211,14 @@ public final class FileLog implements Storage, AutoCloseable {
             done.run();
         };
         writer.write(segment.file(), offset, sealed, () -> owner.execute(finish));
+    }
+
+    /**
+     * From now on it writes over retired files as they are, which halves a busy log's writes. Releases before 0.5.2 cannot
+     * read such a log.
+     */
+    public void reuseFiles() {
+        frameVersion = LogFormat.BOUND_VERSION;
     }
 
     /** Deletes the oldest segment if it has no entry after the index and more than {@code keep} exist. */

@@ -11,21 +11,25 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * segment = frame*
- * frame   = magic:u32 version:u32 length:u32 crc:u32 record*
+ * frame   = magic:u32 records:u24 version:u8 length:u32 crc:u32 record*
  * record  = length:u32 crc:u32 type:u8 a:i64 b:i64 payload
  * </pre>
  *
  * A frame is what one sync wrote, and the next is written only when that sync has succeeded. Its CRC covers
  * its header and its place (segment number and offset), so bytes inside a payload do not pass for a frame. A
- * record's CRC covers what follows it.
+ * record's CRC covers what follows it. In version 2, {@code records} is a sum of the records' CRCs, so those that a file
+ * had before do not pass for the rest of a torn frame. In version 1 it is 0.
  */
 final class LogFormat {
-    static final int VERSION = 1;
+    static final int PLAIN_VERSION = 1;
+    static final int BOUND_VERSION = 2;
     static final int FRAME_HEADER_BYTES = 16;
     static final int RECORD_HEADER_BYTES = 25;
 
     private static final int MAGIC = 0x54504c47; // "TPLG"
     private static final int RECORD_PREFIX_BYTES = 8;
+    private static final int VERSION_BITS = 0xFF;
+    private static final int ODD = 0x9E3779B1;
 
     /** What a record's two numbers mean. The order is part of the format. */
     enum RecordType {
@@ -88,30 +92,46 @@ final class LogFormat {
     }
 
     /** Fills in the header of a frame that occupies the buffer from 0 to its limit. */
-    static void sealFrame(ByteBuffer frame, long segment, int offset) {
+    static void sealFrame(ByteBuffer frame, long segment, int offset, int version) {
         int length = frame.limit() - FRAME_HEADER_BYTES;
-        frame.putInt(0, MAGIC).putInt(4, VERSION).putInt(8, length);
-        frame.putInt(12, frameCrc(VERSION, length, segment, offset));
+        frame.putInt(0, MAGIC).putInt(8, length);
+        int word = version == BOUND_VERSION ? sumOfRecords(frame, 0) | version : version;
+        frame.putInt(4, word).putInt(12, frameCrc(word, length, segment, offset));
+    }
+
+    /** Whether these are the records that the frame was written with, as far as its version tells. Each must be intact. */
+    static boolean hasItsOwnRecords(ByteBuffer file, int offset) {
+        return frameVersion(file, offset) != BOUND_VERSION
+                || file.getInt(offset + 4) == (sumOfRecords(file, offset) | BOUND_VERSION);
+    }
+
+    private static int sumOfRecords(ByteBuffer file, int offset) {
+        int sum = 0;
+        int end = frameEnd(file, offset);
+        for (int at = offset + FRAME_HEADER_BYTES; at < end; at += RECORD_PREFIX_BYTES + file.getInt(at)) {
+            sum = (sum + file.getInt(at + 4)) * ODD;
+        }
+        return sum & ~VERSION_BITS;
     }
 
     static boolean frameStartsAt(ByteBuffer file, long segment, int offset) {
         return file.limit() - offset >= FRAME_HEADER_BYTES
                 && file.getInt(offset) == MAGIC
                 && file.getInt(offset + 12)
-                        == frameCrc(frameVersion(file, offset), file.getInt(offset + 8), segment, offset);
+                        == frameCrc(file.getInt(offset + 4), file.getInt(offset + 8), segment, offset);
     }
 
     static int frameVersion(ByteBuffer file, int offset) {
-        return file.getInt(offset + 4);
+        return file.getInt(offset + 4) & VERSION_BITS;
     }
 
     static int frameEnd(ByteBuffer file, int offset) {
         return offset + FRAME_HEADER_BYTES + file.getInt(offset + 8);
     }
 
-    private static int frameCrc(int version, int length, long segment, int offset) {
+    private static int frameCrc(int word, int length, long segment, int offset) {
         return crc(ByteBuffer.allocate(20)
-                .putInt(version)
+                .putInt(word)
                 .putInt(length)
                 .putLong(segment)
                 .putInt(offset)

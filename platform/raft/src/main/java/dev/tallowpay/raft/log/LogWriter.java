@@ -35,7 +35,7 @@ final class LogWriter implements AutoCloseable {
     private final SpareSegment spare;
 
     private @Nullable Path openFile;
-    /** Of the open file. Zeros may follow. */
+    /** Of the open file. Zeros or old frames may follow. */
     private long written;
 
     private boolean wasSpare;
@@ -79,7 +79,7 @@ final class LogWriter implements AutoCloseable {
             disk.write(file, out, frame.duplicate(), offset);
             disk.sync(file, out, (long) offset + frame.limit());
             written = (long) offset + frame.limit();
-            spare.segmentReached(written);
+            spare.segmentReached(written, LogFormat.frameVersion(frame, 0) == LogFormat.BOUND_VERSION);
             if (failing) {
                 failing = false;
                 LOG.log(Level.INFO, "The log in {0} can be written again", folder);
@@ -105,7 +105,7 @@ final class LogWriter implements AutoCloseable {
         return channel;
     }
 
-    /** Only the newest segment may hold anything but whole frames, so the zeros go before another begins. */
+    /** Only the newest segment may hold anything but whole frames, so the rest goes before another begins. */
     private void finishFile() throws IOException {
         if (channel != null && openFile != null && wasSpare) {
             channel.truncate(written).force(true);

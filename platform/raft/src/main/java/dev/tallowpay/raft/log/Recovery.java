@@ -88,7 +88,7 @@ final class Recovery {
             }
             records.add(LogFormat.record(file, at));
         }
-        return Optional.of(records);
+        return LogFormat.hasItsOwnRecords(file, start) ? Optional.of(records) : Optional.empty();
     }
 
     static long numberOf(Path segment) {
@@ -162,9 +162,9 @@ final class Recovery {
         while (LogFormat.frameStartsAt(file, segment.number(), segment.bytes())) {
             int start = segment.bytes();
             int version = LogFormat.frameVersion(file, start);
-            if (version != LogFormat.VERSION) {
+            if (version != LogFormat.PLAIN_VERSION && version != LogFormat.BOUND_VERSION) {
                 throw new IOException(segment.file() + " is in log format " + version
-                        + ", but this build reads only format " + LogFormat.VERSION);
+                        + ", but this build reads none after " + LogFormat.BOUND_VERSION);
             }
             int end = LogFormat.frameEnd(file, start);
             Optional<List<LogFormat.Stored>> records = records(file, start);

@@ -1,11 +1,13 @@
 package dev.tallowpay.raft.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,10 +20,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file of the next segment, filled with zeros ahead of time. A sync that overwrites has no size and no blocks to
- * record, and so costs about half of one that appends. A retired segment's file serves best, as it has its blocks and
- * cached pages already. It too is filled, or its records could pass for the rest of a torn frame. Use it on the log's I/O
- * thread.
+ * The file of the next segment, written ahead of time. A sync that overwrites has no size and no blocks to record, and so
+ * costs about half of one that appends. A retired segment's file serves best, as it has its blocks already. It needs zeros
+ * only if its records could pass for the rest of a torn frame. Use it on the log's I/O thread.
  */
 final class SpareSegment {
     private static final System.Logger LOG = System.getLogger(SpareSegment.class.getName());
@@ -37,6 +38,9 @@ final class SpareSegment {
     private final ExecutorService background;
     private @Nullable CompletableFuture<Boolean> filled;
 
+    /** For the background thread: the file has just been retired from this log, so no later segment has its frames' number. */
+    private boolean isRetired;
+
     SpareSegment(Path folder, int bytes, ExecutorService background) {
         this.folder = folder;
         file = folder.resolve("spare");
@@ -44,10 +48,14 @@ final class SpareSegment {
         this.background = background;
     }
 
-    /** The segment in use has this length. A log that is hardly used never pays for a spare. */
-    void segmentReached(long length) {
+    /**
+     * The segment in use has this length. A log that is hardly used never pays for a spare.
+     *
+     * @param framesAreBound all later frames have a sum of their records
+     */
+    void segmentReached(long length, boolean framesAreBound) {
         if (filled == null && length >= bytes / 4 && !background.isShutdown()) {
-            filled = CompletableFuture.supplyAsync(this::fill, background);
+            filled = CompletableFuture.supplyAsync(() -> fill(framesAreBound), background);
         }
     }
 
@@ -68,19 +76,29 @@ final class SpareSegment {
     void retire(Path segment) throws IOException {
         if (Files.exists(segment) && Files.notExists(file)) {
             Files.move(segment, file, StandardCopyOption.ATOMIC_MOVE);
+            isRetired = true;
         } else {
             Files.deleteIfExists(segment);
         }
         Folders.sync(folder);
     }
 
-    private boolean fill() {
-        ByteBuffer zeros = ByteBuffer.allocate(Math.min(bytes, STEP_BYTES));
-        try (FileChannel out = FileChannel.open(file, CREATE, WRITE)) {
-            // Before any zeros: a crash must not bring back a retired segment's name.
+    private boolean fill(boolean framesAreBound) {
+        boolean mayStay = framesAreBound && isRetired;
+        isRetired = false;
+        try (FileChannel out = FileChannel.open(file, CREATE, READ, WRITE);
+                Arena memory = Arena.ofConfined()) {
+            ByteBuffer step = memory.allocate(Math.min(bytes, STEP_BYTES)).asByteBuffer();
+            // Before any write: a crash must not bring back a retired segment's name.
             Folders.sync(folder);
             out.truncate(bytes);
-            for (int at = 0; at < bytes && !background.isShutdown(); at += zeros.capacity()) {
+            long kept = mayStay ? out.size() / step.capacity() * step.capacity() : 0;
+            // A frame ends within a page, which the log's own write would else have to wait for.
+            for (long at = 0; at < kept; at += step.capacity()) {
+                out.read(step.clear(), at);
+            }
+            ByteBuffer zeros = memory.allocate(step.capacity()).asByteBuffer();
+            for (long at = kept; at < bytes && !background.isShutdown(); at += zeros.capacity()) {
                 Disk.SYSTEM.write(file, out, zeros.clear(), at);
                 out.force(false);
                 LockSupport.parkNanos(REST.toNanos());

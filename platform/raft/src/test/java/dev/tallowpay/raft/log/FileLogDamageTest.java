@@ -190,11 +190,11 @@ class FileLogDamageTest {
     void aLaterFormatIsRefusedByName() throws Exception {
         CRC32C crc = new CRC32C();
         crc.update(
-                ByteBuffer.allocate(20).putInt(2).putInt(0).putLong(1).putInt(0).flip());
-        ByteBuffer frame = ByteBuffer.allocate(16).putInt(0x54504c47).putInt(2).putInt(0);
+                ByteBuffer.allocate(20).putInt(3).putInt(0).putLong(1).putInt(0).flip());
+        ByteBuffer frame = ByteBuffer.allocate(16).putInt(0x54504c47).putInt(3).putInt(0);
         Files.write(firstFile(), frame.putInt((int) crc.getValue()).array());
 
-        assertThatThrownBy(fixture()::open).hasMessageContaining("log format 2");
+        assertThatThrownBy(fixture()::open).hasMessageContaining("log format 3");
     }
 
     /** The failed sync also loses what was written, as Linux may. */

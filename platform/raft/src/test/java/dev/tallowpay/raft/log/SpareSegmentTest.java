@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.raft.wire.Entry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class SpareSegmentTest {
@@ -75,30 +78,75 @@ class SpareSegmentTest {
         fixture.open().close();
     }
 
-    @Test
-    void aRetiredSegmentIsUsedAgainWithNoneOfItsRecords(@TempDir Path links) throws Exception {
+    @ParameterizedTest(name = "as it is: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRetiredSegmentIsUsedAgainAndNoneOfItsRecordsCounts(boolean asItIs, @TempDir Path links) throws Exception {
         FileLogFixture fixture = new FileLogFixture(folder, SEGMENT_BYTES);
-        Set<Path> retired = new HashSet<>();
         long last;
         try (FileLog log = fixture.open()) {
-            do {
-                write(fixture, log, 1, "y".repeat(SEGMENT_BYTES / 7));
-                // A second link keeps the file system from giving the file's number to another.
-                Path link = links.resolve(log.files().getFirst().getFileName());
-                if (log.files().size() > 2 && retired.add(link)) {
-                    Files.createLink(link, log.files().getFirst());
-                    log.compact(log.last().index(), 2);
-                }
-                Thread.sleep(50);
-            } while (!isAmong(retired, log.files().getLast()));
+            if (asItIs) {
+                log.reuseFiles();
+            }
+            writeUntilARetiredFileIsInUse(fixture, log, links);
             byte[] newest = Files.readAllBytes(log.files().getLast());
-            assertThat(Arrays.copyOfRange(newest, SEGMENT_BYTES / 2, newest.length))
-                    .containsOnly(0);
+            assertThat(newest[SEGMENT_BYTES / 2]).isEqualTo(asItIs ? (byte) 'y' : 0);
+            assertThat(Arrays.equals(
+                            newest,
+                            SEGMENT_BYTES / 2,
+                            SEGMENT_BYTES,
+                            new byte[SEGMENT_BYTES / 2],
+                            0,
+                            SEGMENT_BYTES / 2))
+                    .as("zeros follow")
+                    .isEqualTo(!asItIs);
+            for (Path file : log.files()) {
+                log.verify(file);
+            }
             last = log.last().index();
         }
         try (FileLog log = fixture.open()) {
             assertThat(log.last().index()).isEqualTo(last);
         }
+    }
+
+    /** All frames are alike, so whole records of the file's first use lie just where the torn frame's should. */
+    @Test
+    void aTornFrameOverOldRecordsIsCutOff(@TempDir Path links) throws Exception {
+        FileLogFixture fixture = new FileLogFixture(folder, SEGMENT_BYTES);
+        Path newest;
+        byte[] before;
+        long last;
+        try (FileLog log = fixture.open()) {
+            log.reuseFiles();
+            writeUntilARetiredFileIsInUse(fixture, log, links);
+            newest = log.files().getLast();
+            before = Files.readAllBytes(newest);
+            last = log.last().index();
+            write(fixture, log, 1, "z".repeat(SEGMENT_BYTES / 7));
+        }
+        byte[] torn = Files.readAllBytes(newest);
+        int records = LogFormat.frameEnd(ByteBuffer.wrap(torn), 0) + LogFormat.FRAME_HEADER_BYTES;
+        System.arraycopy(before, records, torn, records, before.length - records);
+        assertThat(LogFormat.recordIntact(ByteBuffer.wrap(torn), records)).isTrue();
+        Files.write(newest, torn);
+
+        try (FileLog log = fixture.open()) {
+            assertThat(log.last().index()).isEqualTo(last);
+        }
+    }
+
+    private void writeUntilARetiredFileIsInUse(FileLogFixture fixture, FileLog log, Path links) throws Exception {
+        Set<Path> retired = new HashSet<>();
+        do {
+            write(fixture, log, 1, "y".repeat(SEGMENT_BYTES / 7));
+            // A second link keeps the file system from giving the file's number to another.
+            Path link = links.resolve(log.files().getFirst().getFileName());
+            if (log.files().size() > 2 && retired.add(link)) {
+                Files.createLink(link, log.files().getFirst());
+                log.compact(log.last().index(), 2);
+            }
+            Thread.sleep(50);
+        } while (!isAmong(retired, log.files().getLast()));
     }
 
     private static boolean isAmong(Set<Path> links, Path file) throws IOException {

@@ -2,6 +2,7 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.log.FileLog;
+import dev.tallowpay.store.format.KnownCommands;
 
 /** Cuts the log as far as this replica, its peers and its backup can spare it. Use it on the loop. */
 record LogRetention(
@@ -13,6 +14,9 @@ record LogRetention(
     private static final int MAX_SEGMENTS = 256;
 
     void compact() {
+        if (applier.progress().format() >= KnownCommands.RECORD_FORMAT) {
+            log.reuseFiles();
+        }
         if (log.endsInDamage()) {
             raft.requestSync();
         }

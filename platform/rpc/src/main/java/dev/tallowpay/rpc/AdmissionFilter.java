@@ -58,15 +58,19 @@ final class AdmissionFilter implements Service {
         var live = new LiveCall(call, queueOf(call), done);
         InnerBudget budget = budgets[context.flow().ordinal()];
         // The store calls nobody, so it has no burst to pass on.
-        if (node.self().tier() != Tier.STORE && !context.probe() && live.queue.isBunched(feedback.lateNanos(), now)) {
+        boolean passesOn = node.self().tier() != Tier.STORE;
+        if (passesOn && !context.probe() && live.queue.isBunched(feedback.lateNanos(), now)) {
             live.holdOrRefuse(Cause.OVERLOADED);
             return;
         }
         if (!budget.admits(context.retry(), context.probe(), feedback.retryShare(), live.queue.occupied())) {
-            if (live.accepted()) {
+            if (!live.accepted()) {
+                refuse(context, Cause.RETRY_BUDGET, done);
+            } else if (passesOn) {
                 live.holdOrRefuse(Cause.RETRY_BUDGET);
             } else {
-                refuse(context, Cause.RETRY_BUDGET, done);
+                // The retries of one shard can be far over its share. Held, most would only wait out their deadlines.
+                start(call, live, now);
             }
             return;
         }

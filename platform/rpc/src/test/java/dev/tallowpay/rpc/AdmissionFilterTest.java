@@ -2,6 +2,7 @@ package dev.tallowpay.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.sim.VirtualLoop;
 import dev.tallowpay.rpc.sim.VirtualTime;
@@ -37,6 +38,25 @@ class AdmissionFilterTest {
         time.pass(Duration.ofSeconds(2));
 
         assertThat(replies).containsExactly(new Reply.Refused(end));
+    }
+
+    @Test
+    void aReplicaServesRetriesBeyondItsShareOnceItIsTooLateToRefuseThem() {
+        var time = new VirtualTime();
+        var loop = new VirtualLoop(time);
+        var filter = new AdmissionFilter(
+                new Replica(GROUP.tier(Tier.STORE).getFirst(), GROUP, loop, Standing.SERVING, new PrometheusRegistry()),
+                (call, done) -> done.accept(new Reply.Answer(call.body())));
+        List<Reply> replies = new ArrayList<>();
+
+        for (int i = 0; i < 10_000; i++) {
+            CallContext context = CallContext.of(Flow.PAYMENT, Deadline.after(Duration.ofSeconds(2), loop), Trace.NONE)
+                    .withRefuseBy(CallContext.refuseByFor(loop.nanos() - Duration.ofMillis(60).toNanos()));
+            filter.call(new Call(i % 3 == 0 ? context.asRetry() : context, 0, new byte[0]), replies::add);
+            time.pass(Duration.ofMillis(1));
+        }
+
+        assertThat(replies).filteredOn(Reply.Answer.class::isInstance).size().isEqualTo(10_000);
     }
 
     private record Replica(Peer self, Roster roster, Loop loop, Standing standing, PrometheusRegistry metrics)

@@ -15,8 +15,13 @@ final class OverdueCalls {
     private static final long STEP_NANOS = Duration.ofMillis(5).toNanos();
     private static final int STEPS_IN_WINDOW = (int) (SlidingWindow.NANOS / STEP_NANOS);
 
-    /** The latest counts are left out, since their calls have had no time to answer. */
-    private static final int UNANSWERED_STEPS = 5;
+    /** The latest counts are left out, since their calls have had no time to answer. That is so many usual latencies. */
+    private static final double UNANSWERED_LATENCIES = 3;
+
+    private static final int FEWEST_UNANSWERED_STEPS = 5;
+
+    /** {@link SpareAccount#OVERDUE_COST} makes up for a charge that begins a sixth of a window late. */
+    private static final int MOST_UNANSWERED_STEPS = 30;
 
     /** Longer than the longest fault that is promised, so that a slow link is not taken for the usual. */
     private static final int WINDOWS_REMEMBERED = 15;
@@ -43,6 +48,7 @@ final class OverdueCalls {
     private double most;
     private double mostEarlier;
     private double usualLatencyNanos = Double.POSITIVE_INFINITY;
+    private int unansweredSteps = FEWEST_UNANSWERED_STEPS;
     private int windows;
     private double latencySum;
     private int answers;
@@ -68,6 +74,8 @@ final class OverdueCalls {
         if (answers > 0 && Math.floorDiv(next, STEPS_IN_WINDOW) != Math.floorDiv(step, STEPS_IN_WINDOW)) {
             latencies[windows++ % latencies.length] = latencySum / answers;
             usualLatencyNanos = Arrays.stream(latencies).min().orElseThrow();
+            int steps = (int) (UNANSWERED_LATENCIES * usualLatencyNanos / STEP_NANOS);
+            unansweredSteps = Math.max(FEWEST_UNANSWERED_STEPS, Math.min(MOST_UNANSWERED_STEPS, steps));
             latencySum = 0;
             answers = 0;
         }
@@ -79,12 +87,16 @@ final class OverdueCalls {
                 ? inFlight + perNano * (waitedNanos - usualLatencyNanos - JITTER_NANOS)
                 : 0;
         count.unexplained = inFlight + unread(waitedNanos, perNano);
-        most = 0;
+        double beyondUsual = 0;
+        double unexplained = 0;
         for (Count each : counts) {
-            if (each.step > step - counts.length && each.step <= step - UNANSWERED_STEPS) {
-                most = Math.max(most, Math.min(each.beyondUsual, each.unexplained));
+            if (each.step > step - counts.length) {
+                beyondUsual = Math.max(beyondUsual, each.beyondUsual);
+                unexplained = Math.max(unexplained, each.step <= step - unansweredSteps ? each.unexplained : 0);
             }
         }
+        // They peak at different moments: while calls are held up, the usual ones in flight are answered and not replaced.
+        most = Math.min(beyondUsual, unexplained);
     }
 
     /** @param windowSeconds how long a window lasts; over a second in light traffic */

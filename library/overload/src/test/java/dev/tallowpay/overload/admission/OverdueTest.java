@@ -2,6 +2,7 @@ package dev.tallowpay.overload.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,8 +44,9 @@ class OverdueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
-    void aLinkThatHoldsCallsForUpTo170MillisecondsKeepsTheBound(int seed) {
+    @CsvSource({"1,0", "2,0", "3,0", "4,0", "5,0", "1,20", "2,50", "3,50", "4,100", "5,300"})
+    void aLinkThatHoldsCallsForUpTo170MillisecondsKeepsTheBound(int seed, int answerMillis) {
+        server.answersAt = time -> time + answerMillis;
         var random = new SplittableRandom(seed);
         int[] from = random.ints(21, 0, 800).toArray();
         int[] length = random.ints(21, -100, 170).toArray();
@@ -61,6 +63,13 @@ class OverdueTest {
         server.answersAt = time -> time < 3_000 ? time : Math.max(time, time / 1000 * 1000 + 80);
 
         assertThat(share(run(time -> time), 3_000, 20_000)).isBetween(0.167, 0.185);
+    }
+
+    @Test
+    void aDistantLastTierThatSlowsDownTakesLittleFromTheSpare() {
+        server.answersAt = time -> time + (time < 3_000 ? 50 : 120);
+
+        assertThat(share(run(time -> time), 3_000, 15_000)).isBetween(0.167, 0.185);
     }
 
     @ParameterizedTest

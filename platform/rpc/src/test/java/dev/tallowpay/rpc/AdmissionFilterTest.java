@@ -2,7 +2,6 @@ package dev.tallowpay.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.sim.VirtualLoop;
 import dev.tallowpay.rpc.sim.VirtualTime;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,7 +51,8 @@ class AdmissionFilterTest {
 
         for (int i = 0; i < 10_000; i++) {
             CallContext context = CallContext.of(Flow.PAYMENT, Deadline.after(Duration.ofSeconds(2), loop), Trace.NONE)
-                    .withRefuseBy(CallContext.refuseByFor(loop.nanos() - Duration.ofMillis(60).toNanos()));
+                    .withRefuseBy(CallContext.refuseByFor(
+                            loop.nanos() - Duration.ofMillis(60).toNanos()));
             filter.call(new Call(i % 3 == 0 ? context.asRetry() : context, 0, new byte[0]), replies::add);
             time.pass(Duration.ofMillis(1));
         }

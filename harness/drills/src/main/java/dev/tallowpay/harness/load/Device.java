@@ -5,6 +5,7 @@ import dev.tallowpay.client.connection.Dial;
 import dev.tallowpay.client.connection.Home;
 import dev.tallowpay.client.connection.Transport;
 import dev.tallowpay.harness.load.http.DeviceConnection;
+import dev.tallowpay.harness.load.http.Lookout;
 import dev.tallowpay.harness.load.http.SharedConnection;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -29,6 +30,11 @@ final class Device extends Timers.Timer implements Transport<DeviceConnection> {
 
     private boolean hasDialed;
 
+    /** Of a device that shares sockets: both are null unless the last news was that its home is unfit. */
+    private @Nullable SharedConnection standby;
+
+    private @Nullable Lookout warnedBy;
+
     Device(Devices devices, Home home) {
         this.devices = devices;
         lane = devices.lane;
@@ -44,6 +50,28 @@ final class Device extends Timers.Timer implements Transport<DeviceConnection> {
 
     boolean hasDialed() {
         return hasDialed;
+    }
+
+    @Nullable
+    Lookout warnedBy() {
+        return warnedBy;
+    }
+
+    /** Hears the lookout's latest news. A standby does nothing until then, so the device gets it only now. */
+    void hear(Lookout lookout) {
+        if (standby != null && lookout.unfitName() == 0) {
+            standby.tell(0);
+            standby = null;
+            warnedBy = null;
+        } else if (standby == null && lookout.unfitName() != 0) {
+            SharedConnection second = shared(lookout.post());
+            if (connections.adoptStandby(second, lookout.unfitName())) {
+                hasDialed = true;
+                standby = second;
+                warnedBy = lookout;
+                second.tell(lookout.unfitName());
+            }
+        }
     }
 
     /** A call has no more use for it. */

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's devices of a population that choose gateways as our client does. One that shares sockets is eight bytes for
@@ -28,11 +29,15 @@ final class Devices {
     /** By gateway: objects whose devices have gone to rest. Waking another in one allocates nothing, and finds it in the cache. */
     private final List<ArrayDeque<Device>> spares;
 
+    /** Null if each device has a standby connection of its own. */
+    private final @Nullable SharedStandbys standbys;
+
     Devices(Lane lane, int size, boolean ownSockets) {
         this.lane = lane;
         this.ownSockets = ownSockets;
         anyGateway = ownSockets ? () -> lane.random.nextInt(lane.gateways()) : lane::anyGateway;
         resting = new long[size];
+        standbys = ownSockets ? null : new SharedStandbys(this, awake);
         spares = Stream.generate(ArrayDeque<Device>::new).limit(lane.gateways()).toList();
     }
 
@@ -48,6 +53,9 @@ final class Devices {
             awake.put(index, device);
         }
         device.calls++;
+        if (standbys != null) {
+            standbys.tell(device);
+        }
         return device;
     }
 

@@ -8,6 +8,7 @@ import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Dialer;
 import dev.tallowpay.harness.load.http.Gateway;
 import dev.tallowpay.harness.load.http.Inbox;
+import dev.tallowpay.harness.load.http.Lookout;
 import dev.tallowpay.harness.load.http.Switchboard;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ final class Lane {
 
     private final Inbox inbox = new Inbox(this::answerAgeNanos);
     private final List<Gateway> gateways;
+    private final List<Lookout> lookouts = new ArrayList<>();
     private final List<Source> sources = new ArrayList<>();
     private final Map<Population, Crowd> crowds = new HashMap<>();
     private final @Nullable LinkMeter link;
@@ -139,6 +142,9 @@ final class Lane {
         for (Gateway gateway : gateways) {
             gateway.flush(now);
         }
+        for (Lookout lookout : lookouts) {
+            lookout.flush(now);
+        }
         switchboard.flush(now);
         nextFlush.at = System.nanoTime();
         nextFlush = new Flush();
@@ -204,6 +210,12 @@ final class Lane {
 
     Gateway gateway(int position) {
         return gateways.get(position);
+    }
+
+    Lookout lookOutFor(int gateway, Consumer<Lookout> onNews) {
+        var lookout = new Lookout(gateways, gateway, random, onNews);
+        lookouts.add(lookout);
+        return lookout;
     }
 
     int gateways() {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -247,6 +248,40 @@ class LoadGeneratorTest {
                     .map(request -> request.getAttempts(0).getGateway())
                     .containsOnly(1 - frozen.get());
         }
+    }
+
+    @Test
+    void devicesThatShareSocketsLeaveAnUnfitGatewayAndReturnWhenItIsFit() throws Exception {
+        Population few = new Population("few", 60, OURS.patience(), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+        var sinceItsLast = new AtomicInteger();
+        var deserted = new CompletableFuture<Void>();
+        Set<String> returned = ConcurrentHashMap.newKeySet();
+        IntFunction<MockGateway> gateway = name -> new MockGateway(seen -> {
+                    if (name == 1) {
+                        sinceItsLast.set(0);
+                        if (deserted.isDone()) {
+                            returned.add(seen.headers().get("authorization"));
+                        }
+                    } else if (sinceItsLast.incrementAndGet() == 100) {
+                        deserted.complete(null);
+                    }
+                    return DECLINED;
+                })
+                .inFleet(name, (watched, say) -> {
+                    if (watched == 1) {
+                        say.accept(1);
+                        var _ = deserted.thenRun(() -> say.accept(0));
+                    }
+                });
+        try (MockGateway first = gateway.apply(1);
+                MockGateway second = gateway.apply(2);
+                MockGateway third = gateway.apply(3)) {
+            Stream stream = Stream.steady("checkouts", few, 300, Mix.CHECKOUT);
+            run(stream, Duration.ofSeconds(4), first.url(), second.url(), third.url());
+        }
+
+        assertThat(deserted).isDone();
+        assertThat(returned).hasSizeBetween(10, 30);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.overload.RetryPlan;
+import dev.tallowpay.overload.StandbySetting;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -39,7 +40,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers by a script, through Netty's full HTTP stacks, which reject whatever the generator encodes wrongly. */
@@ -53,6 +56,9 @@ final class MockGateway implements AutoCloseable {
     private final AtomicInteger connections = new AtomicInteger();
     private final Function<Seen, @Nullable Reply> script;
     private final Channel listener;
+    private final Http2Settings greeting =
+            Http2Settings.defaultSettings().maxConcurrentStreams(HttpLimits.DEFAULT.streams());
+    private BiConsumer<Long, LongConsumer> news = (_, _) -> {};
 
     /** The script answers checkouts, or stays silent by returning null. Everything else gets an empty 200. */
     MockGateway(Function<Seen, @Nullable Reply> script) {
@@ -69,6 +75,13 @@ final class MockGateway implements AutoCloseable {
                 .bind(InetAddress.getLoopbackAddress(), 0)
                 .syncUninterruptibly()
                 .channel();
+    }
+
+    /** Before anybody connects. The script gets each name that is asked about, and the way to answer. */
+    MockGateway inFleet(long name, BiConsumer<Long, LongConsumer> newsScript) {
+        greeting.put(StandbySetting.NAME, Long.valueOf(name));
+        news = newsScript;
+        return this;
     }
 
     URI url() {
@@ -96,8 +109,7 @@ final class MockGateway implements AutoCloseable {
             if (in.toString(UTF_8).startsWith("PRI")) {
                 context.pipeline()
                         .addLast(Http2FrameCodecBuilder.forServer()
-                                .initialSettings(Http2Settings.defaultSettings()
-                                        .maxConcurrentStreams(HttpLimits.DEFAULT.streams()))
+                                .initialSettings(greeting)
                                 .decoderEnforceMaxRstFramesPerWindow(0, 0)
                                 .build())
                         .addLast(new Http2MultiplexHandler(new ChannelInitializer<Channel>() {
@@ -121,14 +133,22 @@ final class MockGateway implements AutoCloseable {
     }
 
     /** A device whose dial was slow asks for room, and sends nothing until it is told. */
-    private static final class Welcomer extends SimpleChannelInboundHandler<Http2SettingsFrame> {
+    private final class Welcomer extends SimpleChannelInboundHandler<Http2SettingsFrame> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Http2SettingsFrame frame) {
             if (frame.settings().containsKey(RetryPlan.ROOM_SETTING)) {
-                Http2Settings room = new Http2Settings();
-                room.put(RetryPlan.ROOM_SETTING, Long.valueOf(1));
-                context.writeAndFlush(new DefaultHttp2SettingsFrame(room));
+                say(context, RetryPlan.ROOM_SETTING, 1);
             }
+            Long watched = frame.settings().get(StandbySetting.NAME);
+            if (watched != null) {
+                news.accept(watched, unfit -> say(context, StandbySetting.UNFIT, unfit));
+            }
+        }
+
+        private static void say(ChannelHandlerContext context, char setting, long value) {
+            Http2Settings said = new Http2Settings();
+            said.put(setting, Long.valueOf(value));
+            context.writeAndFlush(new DefaultHttp2SettingsFrame(said));
         }
     }
 

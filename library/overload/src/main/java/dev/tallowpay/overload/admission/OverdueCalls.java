@@ -95,7 +95,8 @@ final class OverdueCalls {
                 unexplained = Math.max(unexplained, each.step <= step - unansweredSteps ? each.unexplained : 0);
             }
         }
-        // They peak at different moments: while calls are held up, the usual ones in flight are answered and not replaced.
+        // They peak at different moments: while calls are held up, the usual ones in flight are answered and not
+        // replaced.
         most = Math.min(beyondUsual, unexplained);
     }
 

@@ -2,7 +2,6 @@ package dev.tallowpay.overload.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,6 +9,7 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls are held up before or behind the server. There are 5,000 first attempts a second, and more retries than fit. */

@@ -63,6 +63,15 @@ public final class Connections<C extends Connection> {
         connection.openFor(this);
     }
 
+    /** Takes one that has long been open for news of the home, which has this name. False if the device has a standby. */
+    public boolean adoptStandby(C connection, int homeName) {
+        boolean taken = standby.adopt(connection, homeName);
+        if (taken) {
+            adopt(connection);
+        }
+        return taken;
+    }
+
     /**
      * Where a new call begins.
      *

@@ -66,6 +66,18 @@ final class Standby {
         this.device = device;
     }
 
+    /** See {@link Connections#adoptStandby}. */
+    boolean adopt(Connection second, int homeName) {
+        if (spare != null) {
+            return false;
+        }
+        spare = second;
+        dialsLeft = 0;
+        ask(second, device.home().gateway(), homeName);
+        replied = true;
+        return true;
+    }
+
     /** Whether calls should keep away from this gateway. */
     boolean shuns(int gateway) {
         return unfit && gateway == watched;

@@ -1,9 +1,11 @@
 package dev.tallowpay.harness.load.http;
 
 import dev.tallowpay.harness.load.http.Dialer.Address;
+import dev.tallowpay.overload.StandbySetting;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,7 @@ public final class Gateway {
     /** Where a PING has gone for all the listeners. */
     private @Nullable Http2Connection pingedOn;
 
+    private int name;
     private boolean lastDialTimedOut;
     private boolean dialing;
     private long dialedAt;
@@ -98,6 +101,22 @@ public final class Gateway {
     /** Whether the gateway has closed its connections, or said that it will. */
     boolean hasClosed() {
         return current != null && !current.open();
+    }
+
+    /** As in {@link StandbySetting}; 0 until it has given one. */
+    int name() {
+        return name;
+    }
+
+    private void heardSettings(Http2Settings settings) {
+        name = settings.getOrDefault(StandbySetting.NAME, (long) name).intValue();
+    }
+
+    /** A further connection, which carries no request. The caller flushes it. */
+    Http2Connection dialApart(Consumer<Http2Settings> onSettings) {
+        Http2Connection connection = new Http2Connection(address.url(), inbox);
+        var _ = dialer.dial(loop, address, true, FIRST_DIAL_MILLIS, new SocketWire(connection, onSettings));
+        return connection;
     }
 
     /** Whether even its kernel is silent. */
@@ -237,7 +256,7 @@ public final class Gateway {
                 address,
                 true,
                 replacing ? REPLACEMENT_DIAL_MILLIS : FIRST_DIAL_MILLIS,
-                new SocketWire(connection));
+                new SocketWire(connection, this::heardSettings));
         // Netty tells a dial's listeners before it tells the connection's handlers.
         dial.addListener(_ -> loop.execute(() -> dialed(connection, dial)));
     }

@@ -1,8 +1,10 @@
 package dev.tallowpay.harness.load.http;
 
 import dev.tallowpay.client.connection.Dial;
+import dev.tallowpay.overload.StandbySetting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,11 @@ public final class SharedConnection extends DeviceConnection implements Gateway.
                 close();
             }
         };
+    }
+
+    /** Passes on what a {@link Lookout} has heard: the name of the unfit gateway, or 0. */
+    public void tell(int unfitName) {
+        heardSettings(Map.of(StandbySetting.UNFIT, (long) unfitName));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tallowpay.overload.admission;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.RefusedKeys;
+import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.overload.TicketOffice;
@@ -29,6 +30,11 @@ final class Bookings {
 
     /** No slot is further off, however patient the caller. */
     private static final long HORIZON_NANOS = 3 * Population.PATIENCE_NANOS;
+
+    /** What slots leave of the bound on arrivals, for each first attempt. Chance takes all of it in light traffic. */
+    private static final double BESIDE_SLOTS = 0.2 - RetryBudget.MAX_SHARE;
+
+    private static final double MOST_SECOND_CHANCES = 0.015;
 
     private final RefusedKeys refused;
     private final TicketOffice tickets;
@@ -126,6 +132,9 @@ final class Bookings {
         OptionalLong slot = gone(arrival, now) || repeat
                 ? OptionalLong.empty()
                 : takeSlot(population, arrival.number() > 0, spare, latest, now);
+        if (slot.isEmpty() && kind == AttemptKind.BOOKED && arrival.number() > 0 && !near && !gone(arrival, now)) {
+            slot = secondChance(population, spare, latest, now);
+        }
         if (slot.isPresent()) {
             remember(arrival, slot);
             return new Hint(slot.getAsLong(), tickets.issue(intention, slot.getAsLong()));
@@ -186,6 +195,18 @@ final class Bookings {
         long then = now + Math.max(Slots.SOONEST_NANOS, population.slots.aheadNanos(now));
         double perSecond = spare.slotsPerSecond(population, then) * (marked ? 1 : takenOver(population));
         return population.slots.take(perSecond, latestNanos, now);
+    }
+
+    /**
+     * A hiccup turns away a few who come when told. The oldest of them would be lost, while the book goes on past their patience.
+     * So a few slots are given twice. That sends nothing more on: it turns away as many others, most of whom can wait longer.
+     */
+    private static OptionalLong secondChance(Population population, SpareAccount spare, long latestNanos, long now) {
+        double room = BESIDE_SLOTS - Ceiling.CHANCE / Math.sqrt(population.steady() + 1);
+        double part = Math.min(MOST_SECOND_CHANCES, room) / RetryBudget.MAX_SHARE;
+        return part > 0
+                ? population.secondChances.take(part * spare.slotsPerSecond(population, now), latestNanos, now)
+                : OptionalLong.empty();
     }
 
     /**

@@ -11,7 +11,7 @@ final class Ceiling {
     private static final double LIMIT = 1.19;
 
     /** The true first attempts of a window may be so many standard deviations fewer than usual. */
-    private static final double CHANCE = 4;
+    static final double CHANCE = 4;
 
     /** Tokens are kept this long, since a loop does not turn evenly. */
     private static final long DEPTH_NANOS = Duration.ofMillis(5).toNanos();

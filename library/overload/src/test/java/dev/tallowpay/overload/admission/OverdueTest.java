@@ -95,6 +95,23 @@ class OverdueTest {
         assertThat(server.busiestSecond()).isLessThanOrEqualTo(6000 - RATE * 60 / 1000);
     }
 
+    @Test
+    void inHeavyTrafficFewAreLostWhomHiccupsTurnAwayAtTheirSlots() {
+        int rate = 30_000;
+        server.landsAt = time -> time > 14_000 && time % 2_000 < 50 ? time / 2_000 * 2_000 + 50 : time;
+        server.traffic(rate, 0, 10_000, caller -> {});
+        List<Caller> stalled = server.traffic(rate, 10_000, 14_000, caller -> {});
+        for (int second = 14; second < 44; second++) {
+            int from = second * 1_000;
+            server.at(from - 1, () -> server.traffic(rate, from, from + 1_000, caller -> {}));
+        }
+        server.stall(10_000, 14_000);
+        server.runUntil(44_000);
+
+        assertThat(stalled.stream().filter(caller -> !caller.served()).count()).isLessThan(stalled.size() / 80);
+        assertThat(server.busiestSecond()).isLessThanOrEqualTo(rate * 6 / 5);
+    }
+
     /** Expected to fail: see journal/bugs/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test

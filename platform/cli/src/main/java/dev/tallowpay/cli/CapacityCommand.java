@@ -31,7 +31,7 @@ final class CapacityCommand implements Callable<Integer> {
             names = "--mix",
             paramLabel = "M",
             description =
-                    "checkout (the default) or retail, with 2 million shoppers and 1 million products; or a scenario, such as steady, whose market and requests to use.")
+                    "checkout (the default), retail or marketplace, with 2 million shoppers and 1 million products; or a scenario, such as steady, whose market and requests to use.")
     private String mix = "checkout";
 
     @Option(names = "--hold", paramLabel = "SECONDS", description = "How long the rate must be held. Default: 10.")

@@ -17,6 +17,7 @@ import dev.tallowpay.harness.history.Sale;
 /** Judges what can be judged from one request's own answers. For one thread. */
 final class AnswerCheck {
     private static final long STALE_PRICE_US = 30_000_000;
+    private static final int NOT_THE_OFFERS_KEY = 400;
     private static final int KEY_CLOSED = 410;
     private static final int KEY_REUSED = 422;
 
@@ -51,8 +52,13 @@ final class AnswerCheck {
                         HINTS, "a refusal without Retry-After and Retry-After-Ms", story.request.getId(), Names.NOBODY);
             }
         } else if (attempt.getAltered()) {
-            if (attempt.getStatus() != KEY_REUSED) {
-                breach(DURABLE_ONCE, "a used key was accepted with another body", story);
+            if (attempt.getStatus() != refusalOfAltered(story)) {
+                breach(
+                        DURABLE_ONCE,
+                        story.request.hasTerms()
+                                ? "an offer was accepted under another key"
+                                : "a used key was accepted with another body",
+                        story);
             }
         } else {
             content(story, attempt);
@@ -60,6 +66,10 @@ final class AnswerCheck {
                 decision(story, attempt, story.answer);
             }
         }
+    }
+
+    private static int refusalOfAltered(Story story) {
+        return story.request.hasTerms() ? NOT_THE_OFFERS_KEY : KEY_REUSED;
     }
 
     private static boolean allowed(Story story, Attempt attempt) {
@@ -74,19 +84,28 @@ final class AnswerCheck {
         return switch (attempt.getStatus()) {
             case 200, 201 ->
                 outcome == Said.APPLIED && attempt.getProblem().isEmpty() && money == (attempt.getStatus() == 201);
-            case 402 -> outcome == Said.NOT_APPLIED && kind.shopperPays();
-            case 409 -> outcome == Said.NOT_APPLIED && mayConflict(story, attempt.getProblem());
+            case 402 ->
+                outcome == Said.NOT_APPLIED
+                        && kind.shopperPays()
+                        && !story.request.getTerms().getCard();
+            case 409 -> outcome == Said.NOT_APPLIED && mayConflict(story, attempt);
             case KEY_CLOSED -> outcome == Said.NOT_APPLIED;
-            case KEY_REUSED -> outcome == Said.REFUSED && attempt.getAltered();
+            case KEY_REUSED, NOT_THE_OFFERS_KEY ->
+                outcome == Said.REFUSED && attempt.getAltered() && attempt.getStatus() == refusalOfAltered(story);
             case 429 -> outcome == Said.REFUSED;
             case 503, 504 -> outcome == Said.REFUSED || outcome == Said.UNKNOWN;
             default -> false;
         };
     }
 
-    private static boolean mayConflict(Story story, String problem) {
+    private static boolean mayConflict(Story story, Attempt attempt) {
+        String problem = attempt.getProblem();
         return switch (story.kind) {
-            case CHECKOUT -> story.reserves() == problem.equals("out_of_stock");
+            case CHECKOUT ->
+                problem.equals("offer_expired")
+                        ? story.mayHaveExpired(attempt)
+                        : story.reserves() == problem.equals("out_of_stock");
+            case FUND -> problem.equals("hold_ended") && story.mayHaveExpired(attempt);
             case CAPTURE, VOID -> problem.equals("hold_ended");
             case REFUND, CART_ADD -> true;
             default -> false;
@@ -96,17 +115,26 @@ final class AnswerCheck {
     private void content(Story story, Attempt attempt) {
         Request request = story.request;
         boolean applied = attempt.getStatus() / 100 == 2;
+        long adjusted = request.getTerms().getAdjusted();
         switch (story.kind) {
             case QUOTE -> priced(story, attempt, attempt.getAmount());
+            case OFFER -> {
+                if (request.getLines() > 0) {
+                    priced(story, attempt, attempt.getAmount() - adjusted);
+                } else if (attempt.getAmount() != Sale.PRICE) {
+                    breach(RIGHT_ANSWERS, "an offer's total is not the sale's price", story);
+                }
+            }
             case CHECKOUT -> {
                 if (applied && attempt.getAmount() != request.getAmount()) {
                     breach(DURABLE_ONCE, "the charge differs from the accepted total", story);
                 } else if (applied && request.getLines() > 0) {
-                    priced(story, attempt, request.getAmount());
+                    priced(story, attempt, request.getAmount() - adjusted);
                 } else if (attempt.getStatus() == 409
                         && !story.reserves()
-                        && prices.leastTotal(request, story.plannedUs) == request.getAmount()
-                        && prices.mostTotal(request, story.readUs(attempt)) == request.getAmount()) {
+                        && !attempt.getProblem().equals("offer_expired")
+                        && prices.leastTotal(request, story.plannedUs) == request.getAmount() - adjusted
+                        && prices.mostTotal(request, story.readUs(attempt)) == request.getAmount() - adjusted) {
                     breach(RIGHT_ANSWERS, "a checkout at the right total was declined for its total", story);
                 }
             }

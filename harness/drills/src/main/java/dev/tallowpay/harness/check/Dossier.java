@@ -20,6 +20,9 @@ final class Dossier {
     final List<Fact> writes = new ArrayList<>();
     final List<Fact> ownEvents = new ArrayList<>();
     final List<Fact> counterpartEvents = new ArrayList<>();
+    final List<Fact> fundersEvents = new ArrayList<>();
+    final List<Fact> inShopFeed = new ArrayList<>();
+    final List<Fact> fees = new ArrayList<>();
 
     private final List<Fact> readings = new ArrayList<>();
     private final int shopper;
@@ -36,6 +39,9 @@ final class Dossier {
                 case KEY_STATE -> keyStates.add(fact);
                 case OWN_EVENT -> ownEvents.add(fact);
                 case COUNTERPART_EVENT -> counterpartEvents.add(fact);
+                case FUNDERS_EVENT -> fundersEvents.add(fact);
+                case SHOP_FEED_EVENT, SHOP_FEED_REPEAT -> inShopFeed.add(fact);
+                case FEES -> fees.add(fact);
                 case UNRECOGNIZED -> throw new IllegalStateException("the checker cannot read its own scratch file");
             }
         }

@@ -34,7 +34,7 @@ final class Evidence {
                         case REQUEST -> ids.contains(entry.getRequest().getId());
                         case KEY_STATE -> ids.contains(entry.getKeyState().getId());
                         case FEED_PAGE, FINAL_STATE -> owners.contains(owner(entry));
-                        case DELAY, IS_NOT_SET -> false;
+                        case DELAY, SHOP_FEED_PAGE, IS_NOT_SET -> false;
                     };
                     if (wanted) {
                         keep(entry, file.log());

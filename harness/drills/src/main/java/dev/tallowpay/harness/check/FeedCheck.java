@@ -11,6 +11,7 @@ import dev.tallowpay.harness.history.FinalState;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Sale;
+import dev.tallowpay.harness.history.ShopFeedPage;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,6 +26,7 @@ final class FeedCheck {
         long ordersDigest;
         long held;
         long unitsSold;
+        long fees;
     }
 
     private final long openingCredit;
@@ -32,6 +34,9 @@ final class FeedCheck {
     private final Buckets.Writer facts;
     private final CompletenessCheck completeness;
     private final Map<Integer, Feed> beingRead = new HashMap<>();
+
+    /** By merchant, the highest sequence that the marketplace's feed has given. */
+    private final Map<Integer, Long> shopFeedSequences = new HashMap<>();
 
     FeedCheck(long openingCredit, Breaches breaches, Buckets.Writer facts, CompletenessCheck completeness) {
         this.completeness = completeness;
@@ -59,15 +64,25 @@ final class FeedCheck {
             if (event.getKind() == Kind.CHECKOUT.ordinal()) {
                 feed.ordersDigest += event.getOrder();
             }
+            feed.fees += event.getFeeChange();
             followSale(owner, feed, event);
             file(owner, event);
+        }
+    }
+
+    void shopPage(ShopFeedPage page) {
+        for (Event event : page.getEventsList()) {
+            boolean repeat = event.getSequence() <= shopFeedSequences.getOrDefault(event.getMerchant(), 0L);
+            shopFeedSequences.merge(event.getMerchant(), event.getSequence(), Math::max);
+            Source source = repeat ? Source.SHOP_FEED_REPEAT : Source.SHOP_FEED_EVENT;
+            facts.add(factOf(event.getMerchant(), event, source).setFeedId(event.getId()));
         }
     }
 
     private void followSale(int owner, Feed feed, Event event) {
         feed.held += event.getHeldChange();
         Kind kind = Kind.of(event.getKind());
-        if (Sale.bought(event.getKind(), event.getChange() + event.getHeldChange())) {
+        if (Sale.bought(event.getKind(), moved(event)) || event.getTerms().getCard()) {
             feed.unitsSold++;
         } else if (kind == Kind.VOID || kind == Kind.EXPIRY) {
             feed.unitsSold--;
@@ -79,6 +94,11 @@ final class FeedCheck {
 
     private void file(int owner, Event event) {
         boolean own = Names.isShopper(owner);
+        boolean marketplace = owner == Names.MARKETPLACE;
+        if (marketplace && event.getKind() == Kind.FEES.ordinal()) {
+            fileFees(event.getCounterparty(), -event.getChange());
+            return;
+        }
         if (!own && !Names.isShopper(event.getCounterparty())) {
             breaches.add(
                     DURABLE_ONCE,
@@ -87,15 +107,37 @@ final class FeedCheck {
                     owner);
             return;
         }
-        boolean shopperPays = Kind.of(event.getKind()).shopperPays();
-        long change = event.getChange() + event.getHeldChange();
-        facts.add(Fact.newBuilder()
+        facts.add(factOf(
+                owner, event, own ? Source.OWN_EVENT : marketplace ? Source.FUNDERS_EVENT : Source.COUNTERPART_EVENT));
+    }
+
+    /** Its amount is the same on both sides. */
+    private static Fact.Builder factOf(int owner, Event event, Source source) {
+        boolean own = source == Source.OWN_EVENT;
+        boolean buyer = own || source == Source.FUNDERS_EVENT;
+        Kind kind = Kind.of(event.getKind());
+        boolean buyerPays = kind.shopperPays() || kind == Kind.FUND;
+        Fact.Builder fact = Fact.newBuilder()
                 .setShopper(own ? owner : event.getCounterparty())
                 .setCounterpart(own ? event.getCounterparty() : owner)
-                .setSource(own ? Source.OWN_EVENT : Source.COUNTERPART_EVENT)
+                .setSource(source)
                 .setKind(event.getKind())
-                .setAmount(own == shopperPays ? -change : change)
-                .setOrder(event.getOrder()));
+                .setAmount(buyer == buyerPays ? -moved(event) : moved(event))
+                .setOrder(event.getOrder());
+        if (!buyer) {
+            fact.setId(event.getSequence())
+                    .setGain(event.getChange() + event.getFeeChange())
+                    .setFeeChange(event.getFeeChange());
+        }
+        return event.hasTerms() ? fact.setTerms(event.getTerms()) : fact;
+    }
+
+    private static long moved(Event event) {
+        return event.getChange() + event.getHeldChange() + event.getFeeChange();
+    }
+
+    private void fileFees(int merchant, long amount) {
+        facts.add(Fact.newBuilder().setShopper(merchant).setSource(Source.FEES).setAmount(amount));
     }
 
     void end(FinalState state) {
@@ -119,6 +161,9 @@ final class FeedCheck {
                     state.getHeld() + " is held but the events add up to " + feed.held,
                     NO_REQUEST,
                     owner);
+        }
+        if (feed.fees != 0) {
+            fileFees(owner, feed.fees);
         }
         if (state.hasStock()) {
             facts.add(Fact.newBuilder()

@@ -6,10 +6,12 @@ import static dev.tallowpay.harness.check.Breaches.Rule.REFUSAL_FINAL;
 import static dev.tallowpay.harness.check.Breaches.Rule.RIGHT_ANSWERS;
 import static dev.tallowpay.harness.check.Dossier.is;
 
+import dev.tallowpay.harness.history.HistoryText;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Sale;
+import dev.tallowpay.harness.history.Terms;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,18 +23,20 @@ import java.util.Set;
  * parties' feeds. As each feed also adds up to its owner's balance, money is then conserved overall.
  */
 final class MoneyCheck {
-    private record Movement(int kind, int counterpart, long amount, long order) {
+    private record Movement(int kind, int counterpart, long amount, long order, Terms terms) {
         static Movement of(Fact fact) {
-            return new Movement(fact.getKind(), fact.getCounterpart(), fact.getAmount(), fact.getOrder());
+            return new Movement(
+                    fact.getKind(), fact.getCounterpart(), fact.getAmount(), fact.getOrder(), fact.getTerms());
         }
 
         /** A checkout that was never answered has no order id to be known by. */
         Movement unnamed() {
-            return kind == Kind.CHECKOUT.ordinal() ? new Movement(kind, counterpart, amount, 0) : this;
+            return kind == Kind.CHECKOUT.ordinal() ? new Movement(kind, counterpart, amount, 0, terms) : this;
         }
 
         String describe() {
-            return "a " + Kind.of(kind).label() + " of " + amount + " with " + Names.subject(counterpart);
+            return "a " + Kind.of(kind).label() + " of " + amount + " with " + Names.subject(counterpart)
+                    + (terms.equals(Terms.getDefaultInstance()) ? "" : "," + HistoryText.terms(terms));
         }
     }
 
@@ -137,6 +141,8 @@ final class MoneyCheck {
             if (is(event, Kind.CHECKOUT)) {
                 leastBalance -= event.getAmount();
                 refundable.merge(event.getOrder(), event.getAmount(), Long::sum);
+            } else if (is(event, Kind.FUND)) {
+                refundable.merge(event.getOrder(), event.getAmount(), Long::sum);
             } else if (is(event, Kind.PAYOUT)) {
                 leastBalance -= event.getAmount();
             } else if (Kind.of(event.getKind()).endsAHold()) {
@@ -186,7 +192,7 @@ final class MoneyCheck {
                     most -= Dossier.appliedBefore(write, reading.getFromUs()) && !mayHaveExpired
                             ? write.getAmount()
                             : 0;
-                } else if (!Kind.of(write.getKind()).endsAHold()) {
+                } else if (!Kind.of(write.getKind()).endsAHold() && !is(write, Kind.FUND)) {
                     most += possible ? write.getAmount() : 0;
                 }
             }

@@ -70,6 +70,11 @@ final class Passes {
 
     private static void judge(Dossier dossier, LoadLog log, boolean audited) {
         MoneyCheck money = new MoneyCheck(dossier, log.openingCredit());
+        if (audited && log.catalog().offers()) {
+            CardCheck.followTheFundersMoney(dossier);
+            FeeCheck.check(dossier);
+            ShopFeedCheck.check(dossier);
+        }
         if (audited) {
             money.effects();
             SaleCheck.check(dossier, log.catalog().sale(), log.parts());

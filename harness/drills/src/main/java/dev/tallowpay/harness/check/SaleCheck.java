@@ -9,7 +9,7 @@ import dev.tallowpay.harness.history.Sale;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A merchant's units are all either sold or left, and each of a shopper's held orders has one end. Needs the final read. */
+/** A merchant's units are all either sold or left, and each of a shopper's held or unfunded orders has one end. Needs the final read. */
 final class SaleCheck {
     private SaleCheck() {}
 
@@ -41,9 +41,11 @@ final class SaleCheck {
     private static void holds(Dossier shopper, Sale sale) {
         Map<Long, Integer> endsDue = new HashMap<>();
         for (Fact event : shopper.ownEvents) {
-            if (Sale.bought(event.getKind(), event.getAmount()) && sale.heldBy(event.getCounterpart())) {
+            boolean holds = sale.heldBy(event.getCounterpart());
+            if ((holds && Sale.bought(event.getKind(), event.getAmount()))
+                    || event.getTerms().getCard()) {
                 endsDue.merge(event.getOrder(), 1, Integer::sum);
-            } else if (Kind.of(event.getKind()).endsAHold()) {
+            } else if (Kind.of(event.getKind()).endsAHold() || (Dossier.is(event, Kind.FUND) && !holds)) {
                 endsDue.merge(event.getOrder(), -1, Integer::sum);
             }
         }

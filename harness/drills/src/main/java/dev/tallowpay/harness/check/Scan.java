@@ -58,6 +58,7 @@ final class Scan implements Consumer<Entry> {
             case REQUEST -> request(new Story(entry.getRequest(), log));
             case KEY_STATE -> keyState(entry.getKeyState());
             case FEED_PAGE -> feeds.page(entry.getFeedPage());
+            case SHOP_FEED_PAGE -> feeds.shopPage(entry.getShopFeedPage());
             case FINAL_STATE -> {
                 tally.accountsAudited++;
                 feeds.end(entry.getFinalState());
@@ -91,6 +92,10 @@ final class Scan implements Consumer<Entry> {
                 .setOrder(request.getAbout())
                 .setFromUs(story.plannedUs)
                 .setToUs(Faults.FOREVER);
+        if (request.hasTerms()) {
+            // A card order moves nothing until it is funded.
+            fact.setTerms(request.getTerms()).setAmount(request.getTerms().getCard() ? 0 : request.getAmount());
+        }
         Attempt answer = story.answer;
         if (answer != null) {
             fact.setToUs(story.readUs(answer)).setStatus(answer.getStatus()).setDecidedBy(answer.getDecidedBy());

@@ -7,10 +7,14 @@ import dev.tallowpay.harness.history.LoadLog.StreamInfo;
 import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Sale;
+import dev.tallowpay.rpc.Tier;
 import org.jspecify.annotations.Nullable;
 
 /** One recorded request, in the API's terms and on the checker's timeline. */
 final class Story {
+    /** Between the gateway that dates an offer and the store that ends it. */
+    private static final long CLOCKS_DIFFER_US = 500_000;
+
     final Request request;
     final Kind kind;
     final StreamInfo stream;
@@ -46,6 +50,21 @@ final class Story {
     /** Whether it is a checkout of a limited product, which also calls the merchant's shard. */
     boolean reserves() {
         return Sale.bought(request.getKind(), request.getAmount());
+    }
+
+    /** The calls that it makes to a tier on its path when nothing is wrong. */
+    int callsTo(Tier tier) {
+        if (tier != Tier.STORE) {
+            return 1;
+        }
+        // A funding reads the order, and then writes to the operator's shard and the merchant's.
+        return kind == Kind.FUND ? 3 : reserves() ? 2 : 1;
+    }
+
+    /** Whether its offer may have expired by the time of this answer. */
+    boolean mayHaveExpired(Attempt attempt) {
+        long lateByUs = readUs(attempt) - plannedUs + request.getPlannedUs() - request.getGoodUntilUs();
+        return request.getGoodUntilUs() != 0 && lateByUs > -CLOCKS_DIFFER_US;
     }
 
     static boolean definite(Attempt attempt) {

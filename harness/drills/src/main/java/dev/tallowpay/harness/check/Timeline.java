@@ -80,7 +80,7 @@ final class Timeline {
         }
         for (Tier tier : TIERS) {
             if (issued.step() >= 0 && story.kind.calls(tier)) {
-                organicCalls[tier.ordinal()][issued.step()] += tier == Tier.STORE && story.reserves() ? 2 : 1;
+                organicCalls[tier.ordinal()][issued.step()] += story.callsTo(tier);
             }
         }
         for (Attempt attempt : story.request.getAttemptsList()) {

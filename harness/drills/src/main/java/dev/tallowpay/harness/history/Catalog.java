@@ -7,8 +7,9 @@ import java.util.Objects;
  * spell them out. Each machine sets and changes products of its own, and so knows their prices.
  *
  * @param products how many each merchant has, for each machine
+ * @param offers whether the run has any. The marketplace's feed and account are then read too
  */
-public record Catalog(int merchants, int products, Sale sale) {
+public record Catalog(int merchants, int products, Sale sale, boolean offers) {
     /** A shopper's cart holds the first few products of one merchant, with 16 bits for each quantity. */
     public static final int CART_LINES = 4;
 
@@ -21,7 +22,7 @@ public record Catalog(int merchants, int products, Sale sale) {
     }
 
     public Catalog(int merchants, int products) {
-        this(merchants, products, Sale.NONE);
+        this(merchants, products, Sale.NONE, false);
     }
 
     /** The number of the {@link Sale}'s product. */

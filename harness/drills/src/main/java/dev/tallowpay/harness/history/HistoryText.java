@@ -34,6 +34,10 @@ public final class HistoryText {
                 entry.getFeedPage().getEventsList().stream()
                         .map(event -> event(entry.getFeedPage().getOwner(), event))
                         .toList();
+            case SHOP_FEED_PAGE ->
+                entry.getShopFeedPage().getEventsList().stream()
+                        .map(event -> event(event.getMerchant(), event) + " in the feed")
+                        .toList();
             case FINAL_STATE -> List.of(finalState(entry.getFinalState()));
             case DELAY -> List.of(delay(entry.getDelay()));
             case IS_NOT_SET -> List.of();
@@ -41,23 +45,24 @@ public final class HistoryText {
     }
 
     private List<String> request(Request request) {
-        String key = Names.key(request.getId()).toString();
+        String key = Names.key(request.getId(), request.getOfferId());
         String parties = Names.subject(request.getShopper())
                 + (request.getCounterpart() == request.getShopper()
                         ? ""
                         : " with " + Names.subject(request.getCounterpart()));
         Kind kind = Kind.of(request.getKind());
         String about = switch (kind) {
-            case REFUND, CAPTURE, VOID, ORDER_READ -> " order=" + Long.toHexString(request.getAbout());
+            case REFUND, CAPTURE, VOID, FUND, ORDER_READ -> " order=" + Long.toHexString(request.getAbout());
             case KEY_POLL -> " key=" + Names.key(request.getAbout());
-            case CHECKOUT, QUOTE -> " product=" + request.getProduct() + " lines=" + request.getLines();
+            case CHECKOUT, QUOTE, OFFER -> " product=" + request.getProduct() + " lines=" + request.getLines();
             case CART_ADD, CART_SET, CART_REMOVE, PRICE_CHANGE, NEW_PRODUCT, PRODUCT_READ, PRODUCT_REMOVAL ->
                 " product=" + request.getProduct();
             default -> "";
         };
         List<String> lines = new ArrayList<>();
         lines.add(time(request.getPlannedUs()) + " " + key + " " + kind.label() + " " + parties + about
-                + (request.getAmount() == 0 ? "" : " amount=" + request.getAmount()));
+                + (request.getAmount() == 0 ? "" : " amount=" + request.getAmount())
+                + (request.hasTerms() ? terms(request.getTerms()) : ""));
         request.getAttemptsList().forEach(attempt -> lines.add(attempt(request, attempt)));
         return lines;
     }
@@ -108,7 +113,13 @@ public final class HistoryText {
         return "    audit " + Names.subject(owner) + " event " + event.getSequence() + " "
                 + Kind.of(event.getKind()).label()
                 + " change=" + event.getChange() + " with " + Names.subject(event.getCounterparty()) + " order="
-                + Long.toHexString(event.getOrder());
+                + Long.toHexString(event.getOrder())
+                + (event.getFeeChange() == 0 ? "" : " fee_change=" + event.getFeeChange())
+                + (event.hasTerms() ? terms(event.getTerms()) : "");
+    }
+
+    public static String terms(Terms terms) {
+        return " adjusted=" + terms.getAdjusted() + " fee=" + terms.getFee() + (terms.getCard() ? " by card" : "");
     }
 
     private static String finalState(FinalState state) {

@@ -90,6 +90,10 @@ public final class HistoryWriter implements Closeable {
         add(Section.AUDIT, Entry.newBuilder().setFeedPage(page));
     }
 
+    public void add(ShopFeedPage page) {
+        add(Section.AUDIT, Entry.newBuilder().setShopFeedPage(page));
+    }
+
     public void add(FinalState state) {
         add(Section.AUDIT, Entry.newBuilder().setFinalState(state));
     }

@@ -43,7 +43,17 @@ public enum Kind {
     NEW_PRODUCT(true, Tier.PRICING, Tier.STORE),
     /** Its merchant reads such a product, before its removal and after. The amount is its price, or 0 if it must be gone. */
     PRODUCT_READ(false, Tier.PRICING, Tier.STORE),
-    PRODUCT_REMOVAL(true, Tier.PRICING, Tier.STORE);
+    PRODUCT_REMOVAL(true, Tier.PRICING, Tier.STORE),
+    /** The marketplace makes an offer for a basket. In a mix it also stands for the checkout that follows. */
+    OFFER(false, Tier.PRICING),
+    /** The same for a unit of the {@link Sale}, by card, and with its funding. A history has it as an offer. */
+    CARD_OFFER(false, Tier.PRICING),
+    /** The marketplace pays for a card order. */
+    FUND(true, Tier.PRICING, Tier.LEDGER, Tier.STORE),
+    /** A merchant's fees reach the marketplace. It is only ever an event. */
+    FEES(false),
+    /** A shopper pays an offer that the generator has signed itself, to measure that step alone. A history has it as a checkout. */
+    OFFERED_CHECKOUT(true, Tier.PRICING, Tier.LEDGER, Tier.STORE);
 
     private static final Kind[] ALL = values();
 
@@ -70,7 +80,10 @@ public enum Kind {
 
     /** Whether a mix can name it. The others only follow from earlier requests. */
     public boolean inMixes() {
-        return this != EXPIRY && this != PRODUCT_READ && this != PRODUCT_REMOVAL;
+        return switch (this) {
+            case EXPIRY, PRODUCT_READ, PRODUCT_REMOVAL, FUND, FEES -> false;
+            default -> true;
+        };
     }
 
     public boolean movesMoney() {

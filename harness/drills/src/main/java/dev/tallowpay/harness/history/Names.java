@@ -16,6 +16,9 @@ public final class Names {
     private static final int MERCHANT = 1;
     private static final int OPERATOR = 2;
 
+    /** The one operator who makes all offers, takes all fees and funds all card orders. No lane has its index. */
+    public static final int MARKETPLACE = operator(1_000_000);
+
     private Names() {}
 
     public static int shopper(int index) {
@@ -88,6 +91,11 @@ public final class Names {
         long low = Catalog.scramble(~request);
         // The version and variant of a random UUID.
         return new UUID((high & ~0xf000L) | 0x4000L, low >>> 2 | Long.MIN_VALUE);
+    }
+
+    /** The same, unless the request has an offer. */
+    public static String key(long request, String offerId) {
+        return offerId.isEmpty() ? key(request).toString() : offerId;
     }
 
     public static String attemptId(long request, int attempt) {

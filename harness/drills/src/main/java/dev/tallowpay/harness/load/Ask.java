@@ -15,6 +15,11 @@ record Ask(
         return bodyStart.endsWith(":");
     }
 
+    /** Whether it is an offer's checkout, whose key is the offer's id. */
+    boolean paysOffer() {
+        return !record.getOfferId().isEmpty();
+    }
+
     /** The same purchase as a new request. */
     Ask anew() {
         Request.Builder fresh = record.clone();

@@ -196,9 +196,19 @@ final class Asks {
 
     /** Looks up, or closes, the key of an earlier request. */
     Ask key(Written write, boolean close) {
-        String path = "/v1/keys/" + Names.key(write.id()) + (close ? "/close" : "");
+        String path = "/v1/keys/" + Names.key(write.id(), write.offerId()) + (close ? "/close" : "");
         Request.Builder record = record(write.shopper(), write.caller()).setAbout(write.id());
         return ask(Kind.KEY_POLL, write.caller(), close ? "POST" : "GET", path, "", record);
+    }
+
+    /** Of one part of the marketplace's feed. */
+    Ask shopFeed(String after, int part, int parts) {
+        String path = "/v1/feed?wait_ms=500&part=" + part + "&parts=" + parts + "&after=" + after;
+        return ask(Kind.EVENTS, Names.MARKETPLACE, "GET", path, "", record(Names.MARKETPLACE, Names.MARKETPLACE));
+    }
+
+    String sku(int product) {
+        return skuPrefix + product;
     }
 
     /** Parsing the times of events costs the generator too much for other runs. */
@@ -247,15 +257,15 @@ final class Asks {
         return "/v1/products/" + prefix + catalog.limitedProduct();
     }
 
-    private static Request.Builder about(Placed order) {
+    static Request.Builder about(Placed order) {
         return record(order.write().shopper(), order.merchant()).setAbout(Names.hash(order.id()));
     }
 
-    private static Request.Builder record(int shopper, int counterpart) {
+    static Request.Builder record(int shopper, int counterpart) {
         return Request.newBuilder().setShopper(shopper).setCounterpart(counterpart);
     }
 
-    private static Ask ask(Kind kind, int caller, String method, String path, String body, Request.Builder record) {
+    static Ask ask(Kind kind, int caller, String method, String path, String body, Request.Builder record) {
         return new Ask(kind, caller, method, path, false, body, record.setKind(kind.ordinal()));
     }
 
@@ -265,8 +275,24 @@ final class Asks {
     }
 
     /** An order, with its basket as in the history. */
-    record Placed(Written write, int merchant, String id, long total, int product, int lines) {}
+    record Placed(Written write, int merchant, String id, long total, int product, int lines) {
+        static Placed by(Ask checkout, Body receipt) {
+            Request.Builder record = checkout.record();
+            return new Placed(
+                    Written.by(checkout),
+                    record.getCounterpart(),
+                    receipt.orderId,
+                    record.getAmount(),
+                    record.getProduct(),
+                    record.getLines());
+        }
+    }
 
     /** Enough of an earlier write to ask about its key. */
-    record Written(long id, int caller, int shopper) {}
+    record Written(long id, String offerId, int caller, int shopper) {
+        static Written by(Ask ask) {
+            Request.Builder record = ask.record();
+            return new Written(record.getId(), record.getOfferId(), ask.caller(), record.getShopper());
+        }
+    }
 }

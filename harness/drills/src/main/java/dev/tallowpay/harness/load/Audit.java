@@ -26,6 +26,9 @@ final class Audit {
 
     long merchantOrders;
 
+    /** What those events have taken in fees, less what the marketplace's have received. */
+    long feesOnTheirWay;
+
     Audit(Lane lane) {
         this.lane = lane;
     }
@@ -57,10 +60,12 @@ final class Audit {
                 .mapToObj(owner -> batch -> finalState(batch, owner));
     }
 
+    /** The marketplace waits for credits as they do, so it counts among them. */
     private IntStream merchants() {
-        int count = lane.world.catalog().merchants();
-        return IntStream.iterate(lane.turn(), n -> n < count, n -> n + lane.turns())
+        Catalog catalog = lane.world.catalog();
+        IntStream dealt = IntStream.iterate(lane.turn(), n -> n < catalog.merchants(), n -> n + lane.turns())
                 .map(Names::merchant);
+        return catalog.offers() && lane.turn() == 0 ? IntStream.concat(dealt, IntStream.of(Names.MARKETPLACE)) : dealt;
     }
 
     private void finalState(Batch batch, int owner) {
@@ -133,6 +138,10 @@ final class Audit {
             merchantOrders += page.events.stream()
                     .filter(event -> event.getKind() == Kind.CHECKOUT.ordinal())
                     .count();
+            feesOnTheirWay += page.events.stream()
+                    .mapToLong(
+                            event -> event.getKind() == Kind.FEES.ordinal() ? -event.getChange() : event.getFeeChange())
+                    .sum();
         }
     }
 

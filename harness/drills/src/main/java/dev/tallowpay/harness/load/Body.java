@@ -21,6 +21,8 @@ final class Body {
     long amount;
 
     String orderId = "";
+    String offerId = "";
+    String offer = "";
     String requestId = "";
     Said state = Said.NOTHING;
 
@@ -59,6 +61,8 @@ final class Body {
             case "reference" -> orderDigest += json.getValueAsString("").hashCode();
             case "complete_through" -> completeThroughMs = time(json, asks);
             case "order_id" -> orderId = json.getValueAsString("");
+            case "id" -> offerId = json.getValueAsString("");
+            case "offer" -> offer = json.getValueAsString("");
             case "request_id" -> requestId = json.getValueAsString("");
             case "state" -> state = said(json.getText());
             case "code" -> problem = json.getValueAsString("");
@@ -123,6 +127,12 @@ final class Body {
                 case "type" -> event.setKind(cause(json.getText()).ordinal());
                 case "change" -> event.setChange(json.getLongValue());
                 case "held_change" -> event.setHeldChange(json.getLongValue());
+                case "fee_change" -> event.setFeeChange(json.getLongValue());
+                case "fee" -> event.getTermsBuilder().setFee(json.getLongValue());
+                case "funding" -> event.getTermsBuilder().setCard(json.getText().equals("card"));
+                case "adjustments" -> event.getTermsBuilder().setAdjusted(adjustments(json));
+                case "merchant" -> event.setMerchant(Names.owner("merchant:" + json.getText()));
+                case "id" -> event.setId(Names.hash(json.getText()));
                 case "time" -> event.setTimeMs(time(json, asks));
                 case "counterparty" -> event.setCounterparty(Names.owner(json.getText()));
                 case "order_id" -> event.setOrder(json.hasToken(JsonToken.VALUE_NULL) ? 0 : Names.hash(json.getText()));
@@ -130,6 +140,25 @@ final class Body {
             }
         }
         return event.build();
+    }
+
+    /** What they add to the total. */
+    private static long adjustments(JsonParser json) throws IOException {
+        long sum = 0;
+        while (json.nextToken() == JsonToken.START_OBJECT) {
+            long sign = 1;
+            long amount = 0;
+            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+                toValue(json);
+                switch (name) {
+                    case "kind" -> sign = json.getText().equals("discount") ? -1 : 1;
+                    case "amount" -> amount = json.getLongValue();
+                    default -> json.skipChildren();
+                }
+            }
+            sum += sign * amount;
+        }
+        return sum;
     }
 
     private static Kind cause(String type) throws IOException {
@@ -141,6 +170,8 @@ final class Body {
             case "capture" -> Kind.CAPTURE;
             case "void" -> Kind.VOID;
             case "expiry" -> Kind.EXPIRY;
+            case "funding" -> Kind.FUND;
+            case "fees" -> Kind.FEES;
             default -> throw new IOException("no such type of event");
         };
     }

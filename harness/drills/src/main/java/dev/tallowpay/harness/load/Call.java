@@ -150,7 +150,9 @@ final class Call extends Timers.Timer {
         }
         if (send.reason == Reason.CLIENT) {
             if (outcome.settled() && (extra == Extra.REPLAY || extra == Extra.CONFLICT)) {
-                Reason reason = extra == Extra.CONFLICT && ask.alterable() ? Reason.ALTERED : Reason.DUPLICATE;
+                Reason reason = extra == Extra.CONFLICT && (ask.alterable() || ask.paysOffer())
+                        ? Reason.ALTERED
+                        : Reason.DUPLICATE;
                 send(reason, lane.random.nextInt(lane.gateways()), now, now);
             }
             boolean again = retrying.answered(outcome, received, body, now);

@@ -3,14 +3,19 @@ package dev.tallowpay.harness.load;
 import dev.tallowpay.client.Intention;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Said;
+import dev.tallowpay.harness.load.Asks.Placed;
 import dev.tallowpay.harness.load.Asks.Written;
 import dev.tallowpay.harness.load.Call.Extra;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The people behind one lane's share of a stream: they begin requests, and react when one fails. */
 final class Callers {
     private static final long REACTION_NANOS = 1_000_000_000;
+
+    /** For an offer to reach its shopper's device. */
+    private static final long LONGEST_HANDOVER_NANOS = 100_000_000;
 
     final Spell spell;
     final Crowd crowd;
@@ -46,11 +51,16 @@ final class Callers {
         if (!spell.stopped()) {
             Ask ask = wants.next(crowd.shopper(device));
             Extra extra = extra(random.nextDouble());
-            begin(device, ask, plannedAt, ask.kind().write() ? extra : Extra.NONE, whenDone);
+            begin(
+                    device,
+                    ask,
+                    plannedAt,
+                    ask.kind().write() ? extra : Extra.NONE,
+                    whenDone == null ? null : _ -> whenDone.run());
         }
     }
 
-    private void begin(int device, Ask ask, long plannedAt, Extra extra, @Nullable Runnable whenDone) {
+    private void begin(int device, Ask ask, long plannedAt, Extra extra, @Nullable Consumer<Call> whenDone) {
         ask.record().setStream(streamIndex).setPatienceMs((int) crowd.patienceMillis(device));
         Device connected = spell.counted ? crowd.take(device) : null;
         int home = connected != null ? connected.connections.start(0).gateway() : crowd.home(device);
@@ -74,7 +84,7 @@ final class Callers {
 
     /** No lambda: under the generator's compiler flags, one that captures is made by a call into the JVM. */
     private record Ending(
-            Callers callers, int device, @Nullable Runnable whenDone) implements Call.Owner {
+            Callers callers, int device, @Nullable Consumer<Call> whenDone) implements Call.Owner {
         @Override
         public boolean keeps(Call call) {
             if (whenDone == null
@@ -92,7 +102,7 @@ final class Callers {
         public void ended(Call call) {
             callers.ended(device, call);
             if (whenDone != null) {
-                whenDone.run();
+                whenDone.accept(call);
             }
         }
     }
@@ -101,8 +111,39 @@ final class Callers {
         release(call);
         crowd.settle(device, call.retrying);
         wants.learn(call);
+        if (call.ask.record().hasTerms() && call.answer != null && call.result == Said.APPLIED) {
+            goOnBuying(device, call.ask, call.answer);
+        }
         if (spell.counted && crowd.population.client() instanceof Client.Foreign foreign) {
             react(foreign, device, call);
+        }
+    }
+
+    /** An offer is followed by its checkout, and a card order by its funding if the processor approves. */
+    private void goOnBuying(int device, Ask done, Body answer) {
+        long now = System.nanoTime();
+        if (done.kind() == Kind.OFFER) {
+            long at = now + lane.random.nextLong(LONGEST_HANDOVER_NANOS);
+            later(
+                    device,
+                    OfferAsks.checkout(done.record(), answer.offerId, answer.offer, answer.amount),
+                    at,
+                    extra(lane.random.nextDouble()),
+                    null);
+        } else if (done.record().getTerms().getCard()) {
+            Placed order = Placed.by(done, answer);
+            Ask fund = OfferAsks.fund(order, done.record().getGoodUntilUs());
+            Consumer<Call> funded = call -> {
+                if (call.result == Said.APPLIED) {
+                    wants.paid(order);
+                }
+            };
+            lane.world
+                    .workload()
+                    .market()
+                    .processor()
+                    .approval(now - spell.zero(), lane.random)
+                    .ifPresent(at -> later(device, fund, spell.zero() + at, extra(lane.random.nextDouble()), funded));
         }
     }
 
@@ -128,21 +169,23 @@ final class Callers {
     private void react(Client.Foreign habits, int device, Call ended) {
         Ask ask = ended.ask;
         if (ended.result == Said.UNKNOWN && habits.pollsUnknown()) {
-            Written write =
-                    new Written(ask.record().getId(), ask.caller(), ask.record().getShopper());
-            soon(device, lane.asks.key(write, false));
+            soon(device, lane.asks.key(Written.by(ask), false));
         } else if (ended.result == Said.REFUSED
                 && ask.kind() == Kind.CHECKOUT
+                && !ask.paysOffer()
                 && lane.random.nextDouble() < habits.paysAgainShare()) {
             soon(device, ask.anew());
         }
     }
 
     private void soon(int device, Ask ask) {
-        long at = System.nanoTime() + REACTION_NANOS + lane.random.nextLong(REACTION_NANOS);
+        later(device, ask, System.nanoTime() + REACTION_NANOS + lane.random.nextLong(REACTION_NANOS), Extra.NONE, null);
+    }
+
+    private void later(int device, Ask ask, long at, Extra extra, @Nullable Consumer<Call> whenDone) {
         Runnable begin = () -> {
             if (!spell.stopped()) {
-                begin(device, ask, at, Extra.NONE, null);
+                begin(device, ask, at, extra, whenDone);
             }
         };
         lane.timers.set(Timers.of(begin), at);

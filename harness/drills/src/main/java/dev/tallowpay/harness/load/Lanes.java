@@ -34,6 +34,11 @@ final class Lanes {
         return await(lane -> CompletableFuture.completedFuture(question.apply(lane)));
     }
 
+    /** Makes something for each lane, on the caller's thread. */
+    <T> List<T> forEach(Function<Lane, T> make) {
+        return lanes.stream().map(make).toList();
+    }
+
     long sum(ToLongFunction<Lane> question) throws IOException, InterruptedException {
         return each(question::applyAsLong).stream().mapToLong(Long::longValue).sum();
     }
@@ -43,7 +48,8 @@ final class Lanes {
         await(lane -> Batch.run(lane, tasks.apply(lane)));
     }
 
-    private <T> List<T> await(Function<Lane, CompletableFuture<T>> job) throws IOException, InterruptedException {
+    /** Begins a job on every lane, and waits for all. */
+    <T> List<T> await(Function<Lane, CompletableFuture<T>> job) throws IOException, InterruptedException {
         List<CompletableFuture<T>> jobs = lanes.stream()
                 .map(lane -> CompletableFuture.completedFuture(lane).thenComposeAsync(job, lane.loop))
                 .toList();

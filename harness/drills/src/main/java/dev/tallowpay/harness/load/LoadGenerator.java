@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load;
 
 import dev.tallowpay.harness.history.Json;
+import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.LoadLog;
 import dev.tallowpay.harness.history.LoadLog.Lag;
 import dev.tallowpay.harness.history.LoadLog.StreamInfo;
@@ -13,7 +14,9 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final World world;
     private final Lanes lanes;
     private final TrialLoad trials;
+    private final List<ShopFeed> feeds;
     private Played played;
     private HeldConnections.Summary connections = HeldConnections.Summary.NONE;
     private volatile @Nullable Session running;
@@ -60,6 +64,7 @@ public final class LoadGenerator implements AutoCloseable {
         this.world = world;
         lanes = new Lanes(world);
         trials = new TrialLoad(world, lanes);
+        feeds = lanes.forEach(ShopFeed::new);
         played = new Played(world.origin(), 0, 0, 0, 0, new Lag(0, 0));
     }
 
@@ -113,6 +118,9 @@ public final class LoadGenerator implements AutoCloseable {
      */
     public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {
         trials.end();
+        if (world.workload().hasAny(Set.of(Kind.OFFER, Kind.CARD_OFFER))) {
+            lanes.each(lane -> feeds.get(lane.index).follow());
+        }
         long startAt = world.settings().clock().toMonotonic(HarnessClock.nanosAt(start));
         try (HeldConnections own = new HeldConnections(world, lanes)) {
             own.open(startAt);
@@ -195,7 +203,7 @@ public final class LoadGenerator implements AutoCloseable {
         trials.end();
         String failure = "";
         try {
-            FinalRead.run(lanes, world.settings());
+            FinalRead.run(lanes, feeds, world.settings());
         } catch (IOException e) {
             failure = String.valueOf(e.getMessage());
         }

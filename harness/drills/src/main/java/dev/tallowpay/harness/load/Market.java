@@ -14,7 +14,8 @@ public record Market(
         double nearlyEmptyShare,
         long nearlyEmptyBalance,
         long pastCheckouts,
-        Sale sale) {
+        Sale sale,
+        CardProcessor processor) {
     public static final Market DEFAULT = new Market(500, 20, 0, 5_000, 0);
 
     public Market {
@@ -34,6 +35,13 @@ public record Market(
             double nearlyEmptyShare,
             long nearlyEmptyBalance,
             long pastCheckouts) {
-        this(merchants, productsPerMerchant, nearlyEmptyShare, nearlyEmptyBalance, pastCheckouts, Sale.NONE);
+        this(
+                merchants,
+                productsPerMerchant,
+                nearlyEmptyShare,
+                nearlyEmptyBalance,
+                pastCheckouts,
+                Sale.NONE,
+                CardProcessor.HEALTHY);
     }
 }

@@ -14,6 +14,15 @@ public record Mix(Map<Kind, Double> weights) {
             Kind.ORDERS, 5.0,
             Kind.EVENTS, 5.0));
 
+    /** Each offer brings a checkout besides. */
+    public static final Mix MARKETPLACE = new Mix(Map.of(
+            Kind.OFFER, 50.0,
+            Kind.QUOTE, 20.0,
+            Kind.CART_ADD, 15.0,
+            Kind.REFUND, 5.0,
+            Kind.ORDER_READ, 5.0,
+            Kind.BALANCE, 5.0));
+
     public Mix {
         weights = Map.copyOf(weights);
         Require.that(

@@ -41,6 +41,11 @@ final class Spell {
         this.spanEnd = spanEnd;
     }
 
+    /** Time zero of a run. */
+    long zero() {
+        return spanStart;
+    }
+
     boolean stopped() {
         return stopped;
     }

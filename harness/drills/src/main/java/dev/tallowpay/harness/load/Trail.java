@@ -62,7 +62,7 @@ final class Trail {
         if (!kind.write()) {
             return;
         }
-        Written write = new Written(record.getId(), call.ask.caller(), record.getShopper());
+        Written write = Written.by(call.ask);
         if (call.result == Said.UNKNOWN) {
             toClose.add(write);
         } else if (kind == Kind.PRICE_CHANGE || write.id() % LOOKED_UP_ONE_IN == 0) {

@@ -8,7 +8,6 @@ import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Sale;
 import dev.tallowpay.harness.load.Asks.Cursor;
 import dev.tallowpay.harness.load.Asks.Placed;
-import dev.tallowpay.harness.load.Asks.Written;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,6 +39,7 @@ final class Wants {
     private final RandomGenerator random;
     private final boolean remembersOrders;
     private final ShortLivedProducts shortLived;
+    private final OfferAsks offers;
     private final List<Placed> orders = new ArrayList<>();
     private final List<Placed> holds = new ArrayList<>();
     private final Map<Integer, Cursor> eventCursors = new HashMap<>();
@@ -50,6 +50,7 @@ final class Wants {
         catalog = lane.world.catalog();
         shape = stream.shape();
         shortLived = new ShortLivedProducts(lane.asks);
+        offers = new OfferAsks(lane);
         stream.mix().weights().forEach((kind, weight) -> weights[kind.ordinal()] = weight);
         totalWeight = Arrays.stream(weights).sum();
         remembersOrders = ABOUT_ORDERS.stream().anyMatch(kind -> weights[kind.ordinal()] > 0);
@@ -75,6 +76,11 @@ final class Wants {
             case BALANCE -> asks.balance(shopper);
             case CART_SET -> asks.cartSet(shopper, cartLine, (any >> 8) % 4);
             case LIMITED_CHECKOUT -> asks.limitedCheckout(shopper, merchant);
+            case OFFER -> offers.offer(shopper, merchant, product, lines, any);
+            case OFFERED_CHECKOUT ->
+                offers.selfSigned(
+                        checkout(shopper, merchantIndex, product, lines).record(), any);
+            case CARD_OFFER -> offers.cardOffer(shopper, merchant);
             case RESTOCK -> asks.restock(merchant, 1 + any % 5);
             case PAYOUT -> asks.payout(shopper, operator(any), 1_000 + any % 9_000);
             case CAPTURE, VOID ->
@@ -82,7 +88,8 @@ final class Wants {
                         ? asks.limitedCheckout(shopper, merchant)
                         : about(kind, holds.get(any % holds.size()), any);
             case NEW_PRODUCT -> shortLived.next(merchant, any);
-            case EXPIRY, PRODUCT_READ, PRODUCT_REMOVAL -> throw new IllegalStateException("no mix has " + kind);
+            case EXPIRY, PRODUCT_READ, PRODUCT_REMOVAL, FUND, FEES ->
+                throw new IllegalStateException("no mix has " + kind);
             case ORDERS, NEWEST_ORDERS, PRODUCTS -> asks.page(kind, merchant, Cursor.START, shape.pageSize());
             case EVENTS, EVENT_WAIT ->
                 asks.page(kind, merchant, eventCursors.getOrDefault(merchant, Cursor.START), shape.pageSize());
@@ -162,26 +169,22 @@ final class Wants {
             return;
         }
         shortLived.succeeded(call.ask);
-        if (kind == Kind.CHECKOUT && remembersOrders) {
-            Written write = new Written(record.getId(), record.getShopper(), record.getShopper());
-            Placed order = new Placed(
-                    write,
-                    record.getCounterpart(),
-                    answer.orderId,
-                    record.getAmount(),
-                    record.getProduct(),
-                    record.getLines());
-            remember(order, orders, REMEMBERED_ORDERS);
-            if (order.total() == Sale.PRICE && catalog.sale().heldBy(order.merchant())) {
-                // A merchant hears of an order once it has settled.
-                lane.timers.set(
-                        Timers.of(() -> remember(order, holds, REMEMBERED_HOLDS)),
-                        System.nanoTime() + SETTLEMENT_NANOS);
-            }
+        if (kind == Kind.CHECKOUT && remembersOrders && !record.getTerms().getCard()) {
+            paid(Placed.by(call.ask, answer));
         } else if (!answer.events.isEmpty()) {
             eventCursors.put(
                     record.getCounterpart(),
                     new Cursor(answer.next, answer.events.getLast().getSequence()));
+        }
+    }
+
+    /** Later requests may be about this order. */
+    void paid(Placed order) {
+        remember(order, orders, REMEMBERED_ORDERS);
+        if (order.total() == Sale.PRICE && catalog.sale().heldBy(order.merchant())) {
+            // A merchant hears of an order once it has settled.
+            lane.timers.set(
+                    Timers.of(() -> remember(order, holds, REMEMBERED_HOLDS)), System.nanoTime() + SETTLEMENT_NANOS);
         }
     }
 }

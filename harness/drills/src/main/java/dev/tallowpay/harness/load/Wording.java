@@ -18,7 +18,7 @@ final class Wording {
         tokens = new Tokens(tokenKey);
     }
 
-    /** The result is valid until the next call. An altered body is a different request under the same key. */
+    /** The result is valid until the next call. An altered body is a different request under the same key, or the same offer under another. */
     Outgoing request(Ask ask, long id, boolean altered, Trace trace) {
         Ascii body = request.begin(ask.method(), ask.path());
         if (ask.basket()) {
@@ -34,7 +34,9 @@ final class Wording {
                 .hex(trace.high())
                 .hex(trace.low())
                 .add("-0000000000000001-00");
-        if (ask.kind().write()) {
+        if (ask.paysOffer() && !altered) {
+            request.header(Header.IDEMPOTENCY_KEY).add(ask.record().getOfferId());
+        } else if (ask.kind().write()) {
             write(Names.key(id), request.header(Header.IDEMPOTENCY_KEY));
         }
         return request;

@@ -22,11 +22,19 @@ public record Workload(long seed, Duration duration, Market market, List<Stream>
                 "two streams have the same name");
         Require.that(
                 market.sale().on()
-                        || streams.stream()
-                                .allMatch(stream -> Collections.disjoint(
-                                        stream.mix().weights().keySet(),
-                                        Set.of(Kind.LIMITED_CHECKOUT, Kind.CAPTURE, Kind.VOID, Kind.RESTOCK))),
-                "limited_checkout, capture, void and restock need a 'stock' in the market");
+                        || !hasAny(
+                                streams,
+                                Set.of(Kind.LIMITED_CHECKOUT, Kind.CARD_OFFER, Kind.CAPTURE, Kind.VOID, Kind.RESTOCK)),
+                "limited_checkout, card_offer, capture, void and restock need a 'stock' in the market");
+    }
+
+    boolean hasAny(Set<Kind> kinds) {
+        return hasAny(streams, kinds);
+    }
+
+    private static boolean hasAny(List<Stream> streams, Set<Kind> kinds) {
+        return streams.stream()
+                .anyMatch(stream -> !Collections.disjoint(stream.mix().weights().keySet(), kinds));
     }
 
     /** The populations that the streams draw on, in order of first use. */

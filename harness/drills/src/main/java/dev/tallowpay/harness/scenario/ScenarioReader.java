@@ -47,6 +47,7 @@ public final class ScenarioReader {
             "slower-for-good",
             "hot-merchant",
             "flash-sale",
+            "marketplace",
             "limited-product",
             "grey-node",
             "slow-leader",
@@ -145,7 +146,7 @@ public final class ScenarioReader {
     }
 
     private static Workload mix(String mixOrScenario, Rates rates) throws IOException {
-        YamlValue document = List.of("checkout", "retail").contains(mixOrScenario)
+        YamlValue document = List.of("checkout", "retail", "marketplace").contains(mixOrScenario)
                 ? Yaml.parse("--mix", """
                         # Too many shoppers and products for any cache.
                         market: {merchants: 50_000, products_per_merchant: 20}

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Sale;
 import dev.tallowpay.harness.load.Arrivals;
+import dev.tallowpay.harness.load.CardProcessor;
 import dev.tallowpay.harness.load.KeyMisuse;
 import dev.tallowpay.harness.load.Market;
 import dev.tallowpay.harness.load.Mix;
@@ -15,6 +16,7 @@ import dev.tallowpay.harness.load.Stream;
 import dev.tallowpay.harness.load.Workload;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,8 @@ import java.util.Map;
 final class WorkloadReader {
     private enum NamedMix {
         CHECKOUT,
-        RETAIL
+        RETAIL,
+        MARKETPLACE
     }
 
     private final Rates rates;
@@ -50,7 +53,8 @@ final class WorkloadReader {
                 "nearly_empty_balance",
                 "past_checkouts",
                 "stock",
-                "hold");
+                "hold",
+                "processor_hangs");
         Market standard = Market.DEFAULT;
         return market.build(() -> new Market(
                 market.count("merchants", standard.merchants()),
@@ -60,7 +64,20 @@ final class WorkloadReader {
                 market.amount("past_checkouts", standard.pastCheckouts()),
                 new Sale(
                         market.amount("stock", 0),
-                        Math.ceilDiv(market.time("hold", Duration.ZERO).toMillis(), 1_000))));
+                        Math.ceilDiv(market.time("hold", Duration.ZERO).toMillis(), 1_000)),
+                market.map()
+                        .optional("processor_hangs")
+                        .map(WorkloadReader::processor)
+                        .orElse(CardProcessor.HEALTHY)));
+    }
+
+    private static CardProcessor processor(YamlValue hangs) {
+        return new CardProcessor(Fields.oneOrMore(hangs).stream()
+                .map(hang -> hang.asMap("at", "for"))
+                .map(hang -> new CardProcessor.Hang(
+                        hang.required("at").asDuration(), hang.required("for").asDuration()))
+                .sorted(Comparator.comparing(CardProcessor.Hang::at))
+                .toList());
     }
 
     private Stream stream(String name, YamlValue value, Map<String, Population> populations) {
@@ -139,7 +156,11 @@ final class WorkloadReader {
 
     private static Mix mix(YamlValue value) {
         if (!value.isMap()) {
-            return value.asEnum(NamedMix.class) == NamedMix.RETAIL ? Mix.RETAIL : Mix.CHECKOUT;
+            return switch (value.asEnum(NamedMix.class)) {
+                case CHECKOUT -> Mix.CHECKOUT;
+                case RETAIL -> Mix.RETAIL;
+                case MARKETPLACE -> Mix.MARKETPLACE;
+            };
         }
         Fields mix = Fields.of(
                 value,

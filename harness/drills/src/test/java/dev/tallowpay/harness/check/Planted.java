@@ -22,6 +22,7 @@ import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Sale;
+import dev.tallowpay.harness.history.ShopFeedPage;
 import dev.tallowpay.harness.history.Threshold;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,8 @@ final class Planted {
     String policy = "coordinated";
     int parts = 1;
     Sale sale = Sale.NONE;
+    boolean offers;
+    final ShopFeedPage.Builder shopFeed = ShopFeedPage.newBuilder();
     int storeGroups = 1;
     double durationS;
     Lag lag = new Lag(1, 2);
@@ -213,6 +216,9 @@ final class Planted {
             keyStates.forEach(history::add);
             delays.forEach(history::add);
             feeds.values().forEach(feed -> history.add(feed.build()));
+            if (offers) {
+                history.add(shopFeed.build());
+            }
             finalStates.values().forEach(state -> history.add(state.build()));
         }
         List<StreamInfo> streams =
@@ -227,7 +233,7 @@ final class Planted {
                         durationS,
                         durationS,
                         10,
-                        new Catalog(1, 4, sale),
+                        new Catalog(1, 4, sale, offers),
                         OPENING_CREDIT,
                         streams,
                         history.entries(),

@@ -73,7 +73,11 @@ abstract class DrillFixture {
     }
 
     Path scenario(String faults) throws IOException {
-        return Files.writeString(folder.resolve("scenario.yaml"), LOAD + "faults:\n" + faults);
+        return Files.writeString(folder.resolve("scenario.yaml"), load() + "faults:\n" + faults);
+    }
+
+    String load() {
+        return LOAD;
     }
 
     JsonNode report() throws IOException {

@@ -156,7 +156,9 @@ public final class FileHistory implements History {
 
     @Override
     public List<SealedOrder> orders(Party owner, List<OrderId> orders) {
-        return orders.isEmpty() ? List.of() : answers.to(new Question.OfOrders(owner, List.copyOf(orders)));
+        return orders.isEmpty()
+                ? List.of()
+                : Question.OfOrders.unpack(answers.to(new Question.OfOrders(owner, orders)));
     }
 
     @Override

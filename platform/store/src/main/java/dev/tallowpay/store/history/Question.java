@@ -1,8 +1,8 @@
 package dev.tallowpay.store.history;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.tallowpay.store.api.v4.CreditQuery;
+import dev.tallowpay.store.api.v4.Events;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What may be asked of one owner's sealed history. Equal questions have equal answers. */
 sealed interface Question<T> {
@@ -58,29 +57,37 @@ sealed interface Question<T> {
         }
     }
 
-    record OfOrders(Party owner, List<OrderId> orders) implements Question<List<SealedOrder>> {
-        @Override
-        public Fetch.Kind cost() {
-            return orders.size() > 1 ? Fetch.Kind.STATEMENT : Fetch.Kind.CREDITS;
+    /** The answer has an {@link Events} for each order. */
+    record OfOrders(Party owner, PackedMessages orders, Fetch.Kind cost) implements Question<PackedMessages> {
+        OfOrders(Party owner, List<OrderId> orders) {
+            this(owner, new PackedMessages(orders), orders.size() > 1 ? Fetch.Kind.STATEMENT : Fetch.Kind.CREDITS);
+        }
+
+        static List<SealedOrder> unpack(PackedMessages answer) {
+            return answer.unpack(Events.parser()).stream()
+                    .map(order -> new SealedOrder(order.getEventsList()))
+                    .toList();
         }
 
         @Override
-        public List<SealedOrder> answer(Search search) throws IOException {
-            return search.orders(orders);
+        public PackedMessages answer(Search search) throws IOException {
+            return new PackedMessages(search.orders(orders.unpack(OrderId.parser())).stream()
+                    .map(order ->
+                            Events.newBuilder().addAllEvents(order.events()).build())
+                    .toList());
         }
 
         @Override
         public OwnerPart excerpt(OwnerPart part) throws IOException {
-            Set<ByteString> serials = orders.stream().map(OrderId::getSerial).collect(Collectors.toSet());
+            Set<ByteString> serials = orders.unpack(OrderId.parser()).stream()
+                    .map(OrderId::getSerial)
+                    .collect(Collectors.toSet());
             return part.only(part.withSerials(serials)::containsKey);
         }
 
         @Override
-        public int heapBytes(List<SealedOrder> answer) {
-            return HEAP_PER_BYTE
-                    * Stream.concat(orders.stream(), answer.stream().flatMap(order -> order.events().stream()))
-                            .mapToInt(MessageLite::getSerializedSize)
-                            .sum();
+        public int heapBytes(PackedMessages answer) {
+            return orders.heapBytes() + answer.heapBytes();
         }
     }
 

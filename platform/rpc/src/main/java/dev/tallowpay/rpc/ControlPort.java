@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link LinkPort} of a process that is of no tier: a member of the control group, an agent or a command. */
 public final class ControlPort implements LinkPort {
+    private static final Duration PAUSE_OF_A_COMMAND = Duration.ofMillis(1);
+
+    /** The control group's leader takes a thousand heartbeats a second, and each turn costs it three wake-ups. */
+    private static final Duration PAUSE = Duration.ofMillis(10);
+
     private final TurnLoop loop;
     private final Handshake handshake;
     private final Dialer dialer;
@@ -21,7 +26,7 @@ public final class ControlPort implements LinkPort {
 
     /** @param source the address that its dials leave from, or null for the kernel's choice */
     public ControlPort(String name, @Nullable InetAddress source, List<byte[]> keys, @Nullable LinkTls tls) {
-        loop = new TurnLoop(name, Duration.ofMillis(1));
+        loop = new TurnLoop(name, source == null ? PAUSE_OF_A_COMMAND : PAUSE);
         handshake = new Handshake(new Credentials(keys, ""));
         dialer = new Dialer(loop, source, tls);
         envelopes = new Envelopes(loop, dialer, handshake);

@@ -28,6 +28,9 @@ final class Report {
     long uptimeNanos;
     private final float[] figures;
 
+    /** All figures from here on are zero. Most reports have only the first class, and each server sums those of all the others. */
+    private int used;
+
     Report(int populations) {
         figures = new float[populations * Stat.COUNT];
     }
@@ -37,11 +40,14 @@ final class Report {
     }
 
     void add(int population, Stat stat, double amount) {
-        figures[population * Stat.COUNT + stat.ordinal()] += (float) amount;
+        int place = population * Stat.COUNT + stat.ordinal();
+        figures[place] += (float) amount;
+        used = amount == 0 ? used : Math.max(used, place + 1);
     }
 
     void add(Report other) {
-        for (int i = 0; i < figures.length; i++) {
+        used = Math.max(used, other.used);
+        for (int i = 0; i < other.used; i++) {
             figures[i] += other.figures[i];
         }
     }
@@ -49,7 +55,7 @@ final class Report {
     /** Over all populations. */
     double total(Stat stat) {
         double total = 0;
-        for (int i = stat.ordinal(); i < figures.length; i += Stat.COUNT) {
+        for (int i = stat.ordinal(); i < used; i += Stat.COUNT) {
             total += figures[i];
         }
         return total;
@@ -87,6 +93,7 @@ final class Report {
             // A later release may have more classes.
             if (place < report.figures.length && Float.isFinite(figure)) {
                 report.figures[place] = figure;
+                report.used = Math.max(report.used, place + 1);
             }
         }
         return report;

@@ -22,7 +22,7 @@ final class ControlThread implements Executor, AutoCloseable {
 
         void receive(Envelope envelope) throws IOException;
 
-        /** After each tick, envelope and task. */
+        /** After each tick, envelope and task; but only after the last of the heartbeats that wait. */
         default void flush() throws IOException {}
     }
 
@@ -48,8 +48,8 @@ final class ControlThread implements Executor, AutoCloseable {
             if (waiting.get() < MAX_WAITING_ENVELOPES) {
                 waiting.incrementAndGet();
                 thread.execute(() -> {
-                    waiting.decrementAndGet();
-                    take(() -> started.receive(envelope));
+                    boolean last = waiting.decrementAndGet() == 0;
+                    take(() -> started.receive(envelope), last || !envelope.hasHeartbeat());
                 });
             }
         });
@@ -64,11 +64,17 @@ final class ControlThread implements Executor, AutoCloseable {
     }
 
     private void take(Turn turn) {
+        take(turn, true);
+    }
+
+    private void take(Turn turn, boolean flush) {
         try {
             Part started = part.join();
             turn.run();
-            started.flush();
-            transport.follow(cache.view());
+            if (flush) {
+                started.flush();
+                transport.follow(cache.view());
+            }
         } catch (IOException | RuntimeException | Error failure) {
             // The executor would swallow it.
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), failure);

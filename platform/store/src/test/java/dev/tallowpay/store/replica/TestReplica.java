@@ -66,7 +66,8 @@ final class TestReplica extends ForwardingNode {
 
     final Set<Path> synced = ConcurrentHashMap.newKeySet();
     final AtomicInteger appendsHeard = new AtomicInteger();
-    volatile boolean isolated;
+    volatile boolean toldToRest;
+volatile boolean isolated;
     volatile boolean diskFull;
 
     /** Makes each snapshot seem to stand so many entries before the one that it does. */
@@ -311,8 +312,9 @@ final class TestReplica extends ForwardingNode {
                 node.messenger().onMessage((from, message) -> {
                     if (!isolated) {
                         receiver.accept(from, message);
-                        if (InPlace.parse(Message.parser(), ByteString.copyFrom(message))
-                                .hasAppend()) {
+                        Message heard = InPlace.parse(Message.parser(), ByteString.copyFrom(message));
+if (heard.hasAppend()) {
+toldToRest = heard.getAppend().getRests();
                             appendsHeard.incrementAndGet();
                         }
                     }

@@ -1,6 +1,7 @@
 # What an idle node costs
 
-**Goal.** 1,000 idle nodes on 2 cores, which is 2 CPU-ms a second for each. **It is missed**: these changes save two fifths on 52 nodes, which extrapolates to between 6 and 7 cores for 1,000. No cluster of 1,000 was run.
+**Goal.** 1,000 idle nodes on 2 cores, which is 2 CPU-ms a second for each. **It is missed.** [The second attempt](#the-second-attempt), for 0.5.2, extrapolates to between 3 and 4 cores.
+The first one's changes save two fifths on 52 nodes, which extrapolates to between 6 and 7 cores for 1,000. No cluster of 1,000 was run.
 
 ## Method
 
@@ -66,7 +67,7 @@ These are the real edges in virtual time (`EdgeBench`), without pings. A gateway
 starts the ceiling under 18, and a usual rate takes seconds to learn, so by then everybody reports every 100 ms again. Traffic anywhere, a silence or a gateway that has just started wakes them all.
 The cost: in an idle fleet, a dead gateway is missed by the others after 15 s, or 1 s after load has come. All send in the same tick, by the wall clock. Spread out, every tick would have something to pass on.
 
-## What is left, and what was not built
+## What the first attempt left
 
 | Cost | Option | Why not |
 |---|---|---|
@@ -74,3 +75,59 @@ The cost: in an idle fleet, a dead gateway is missed by the others after 15 s, o
 | Idle pulls, 14 a second for each group | A pull that waits at the leader until the outbox has something | A sleeping group needs it. The second and third ledgers must still learn of the first one's death within the second. Slowing only those would save a quarter of the pulls, by arithmetic. |
 | A gateway's 50 looks a second | Date a new connection by the kernel's `TCP_INFO` | It helps only a gateway with no connection, and the kernel does not see a pause of its own machine. |
 | Heartbeats: most of a spare node, and all of the control leader | Once a second, or no reply unless there is news | Views would spread more slowly, and a new leader could no longer count on hearing everybody within 1.5 s. |
+
+## The second attempt
+
+`bench/idle`, with b8cabaf6 and the new build side by side on four cores of the same machine, whose load average was 40 to 100. One window of 10 s each, 30 to 40 s after the start.
+Each cell has CPU-ms / wake-ups a second, for one node and without its compiler. The profiles are flat again, so each change removes whole wake-ups, with their work.
+
+| Change | Where it shows | Before | After |
+|---|---|--:|--:|
+| A group without callers **rests**, and its apply thread has one upkeep a second | A store's loop and apply thread, with one shard and so no pulls | 18.6 / 95 | 10.3 / 46 |
+| With it, idle ledgers pull twice a second, and share one beat with their spares and the sweep | The same, with two shards | 26.0 / 112 | 10.1 / 40 |
+| The same pulls, and the next two rows | A ledger, of 12 | 2.9 / 16 | 1.5 / 7 |
+| A link's timer is called off once nothing is awaited | A pricing node under light load, with the next row | 2.8 / 18 | 2.5 / 14 |
+| Pricing nodes and ledgers leave out every second heartbeat | An idle pricing node | 1.0 / 5 | 0.7 / 4 |
+| | The control leader, of 50 nodes | 56 / 413 | 44 / 284 |
+| The control port gathers for 10 ms, flushes once for all that wait, and finds a node by halves | The same, of 70 nodes, most of them gateways, with the last row | 59 / 569 | 46 / 294 |
+| **Hubs**, and sums that skip a report's empty classes | A gateway, of 49 with a checkout a second each | 27.4 / 213 | 17.8 / 139 |
+| | Packets a second in that cluster | 17,624 | 7,491 |
+| Pricing nodes poll on shared beats | Not measured: it needs many working pricing nodes | | |
+| **All**, idle, with the compilers | 50 nodes | 410 / 2,089 | 265 / 1,362 |
+| **All**, 80 checkouts a second | The same, with 8 gateways and so no hubs | 901 / 6,495 | 904 / 6,174 |
+
+**A light checkout is no cheaper,** except for a large fleet's gossip. Its wake-ups are its hops, and each replica's log and apply threads. A wrong guess was that `turn_pause` adds one to each turn: a loop that has slept does not pause.
+
+For 1,000 idle nodes that makes 1.2 cores for gateways, 1.4 for stores, 0.6 for pricing and ledgers, and perhaps 0.3 for the control group. **That is arithmetic:** neither `thousand` nor its stall was run.
+
+### Resting
+
+A group that stopped ticking would leave the election to its next caller, so this one only ticks less. The leader beats every 110 to 140 ms, which with a pause of 250 ms is still under the timeout of 400.
+A follower ticks 320 ms after the last beat, so about once in two. Both return to 50 ms at the first missed beat, caller, message of an election, or half the slowness that starts a handover.
+No timeout changes, and a replica of an earlier release ignores the flag. In `RestingGroupTest` a group has at most 17 ticks a second for 60, and 33 messages for 80, and replaces a crashed, frozen, deaf or stopped leader no later.
+
+**Pulls that wait at the leader were not built.** To a link, a call that waits means pings and a timer every 25 ms, and to its route, latency. Shared beats need no new message: all of a shard's idle reads share two rounds a second.
+A backup that finds a credit then looks in every tick, or a ledger that died with it could delay it by 1.1 s.
+
+### Hubs
+
+| Design, for 160 gateways | Messages a tick | Why not |
+|---|--:|---|
+| The grid | 3,840 | It grows with the power 1.5. |
+| Three hubs for all | 960 | Each would send over 20 MB a second. |
+| The same, sending sums | 960 | `Fleet` needs each server's own report to find a silence, and must count each once. |
+| **Nine teams with two hubs each** | About 750 | |
+
+The hubs of a path act together by the wall clock, and the two paths take turns, so a report is under 70 ms old in `BroadcastTest`. The grid holds one for up to 100.
+A gateway that misses a team, or its own echo, for 200 ms asks all to use the grid as well, and so does the mere presence of an earlier release. Refusals take the hubs too, unless they are so many that bytes matter more than messages.
+
+**Bytes still grow with the square,** since everybody still hears everybody twice: 3.4 MB a second for 3.8 with 49 gateways. So do polls for prices, with working pricing nodes times shards; only the rounds that they cause no longer do.
+
+The grid has a flaw that the hubs hide only from 25 gateways on. Where its last row is short, some pairs have one path, and not two. With 26 gateways of b8cabaf6, freezing one made four others find a healthy one unheard.
+
+### What is left
+
+| Cost, for 1,000 idle nodes | Why it stays |
+|---|---|
+| A gateway's 50 looks and 10 ticks a second: 1.2 cores | Fewer looks would date the first request after a lull too early, or trust a machine not to have been paused. Ticks could be halved at most, before they look like a pause. |
+| A resting replica's 40 wake-ups | Half are beats and their replies, which a timeout of 400 ms needs. The rest are pings, state reports and heartbeats. |

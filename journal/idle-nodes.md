@@ -124,6 +124,7 @@ A gateway that misses a team, or its own echo, for 200 ms asks all to use the gr
 **Bytes still grow with the square,** since everybody still hears everybody twice: 3.4 MB a second for 3.8 with 49 gateways. So do polls for prices, with working pricing nodes times shards; only the rounds that they cause no longer do.
 
 The grid has a flaw that the hubs hide only from 25 gateways on. Where its last row is short, some pairs have one path, and not two. With 26 gateways of b8cabaf6, freezing one made four others find a healthy one unheard.
+With hubs it did not, and the frozen one was found in 0.6 s as before. The flaw shows again while both hubs of a team are down. A rolling upgrade of that cluster answered all of 10,067 checkouts that it read with success.
 
 ### What is left
 

@@ -1,15 +1,15 @@
 package dev.tallowpay.gateway.admission;
 
-import org.junit.jupiter.api.Tag;
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.admission.Broadcast.Topic;
 import dev.tallowpay.gateway.admission.GossipingFleet.Gateway;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,27 +88,32 @@ class BroadcastTest {
     }
 
     @Test
-void noOneGatewaysLossHidesAnother() {
-assertThat(longestSilenceAfterAnyLoss(26)).isLessThan(TWO_TICKS);
-}
+    void noOneGatewaysLossHidesAnother() {
+        assertThat(longestSilenceAfterAnyLoss(26)).isLessThan(TWO_TICKS);
+    }
 
-/** Expected to fail: see journal/idle-nodes.md. It passes for as long as the bug shows. */
-@Tag("known-issue")
-@Test
-void butWithoutHubsAShortLastRowHasOnlyOnePathToSome() {
-assertThat(longestSilenceAfterAnyLoss(10)).as("this known issue seems cured").isGreaterThan(UNHEARD);
-}
+    /** Expected to fail: see journal/idle-nodes.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void butWithoutHubsAShortLastRowHasOnlyOnePathToSome() {
+        assertThat(longestSilenceAfterAnyLoss(10))
+                .as("this known issue seems cured")
+                .isGreaterThan(UNHEARD);
+    }
 
-private static Duration longestSilenceAfterAnyLoss(int gateways) {
-return IntStream.range(0, gateways).mapToObj(lost -> {
-var fleet = GossipingFleet.settled(gateways);
-fleet.all.get(lost).kill();
-fleet.pass(Duration.ofSeconds(1));
-return fleet.longestSilence();
-}).max(Comparator.naturalOrder()).orElseThrow();
-}
+    private static Duration longestSilenceAfterAnyLoss(int gateways) {
+        return IntStream.range(0, gateways)
+                .mapToObj(lost -> {
+                    var fleet = GossipingFleet.settled(gateways);
+                    fleet.all.get(lost).kill();
+                    fleet.pass(Duration.ofSeconds(1));
+                    return fleet.longestSilence();
+                })
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
 
-@Test
+    @Test
     void aGatewayThatCannotReachItsHubsIsStillHeard() {
         var fleet = GossipingFleet.settled(FLEET);
         List<Integer> hubs = fleet.hubs().subList(0, Hubs.PATHS);

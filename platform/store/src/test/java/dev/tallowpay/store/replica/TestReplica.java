@@ -67,7 +67,7 @@ final class TestReplica extends ForwardingNode {
     final Set<Path> synced = ConcurrentHashMap.newKeySet();
     final AtomicInteger appendsHeard = new AtomicInteger();
     volatile boolean toldToRest;
-volatile boolean isolated;
+    volatile boolean isolated;
     volatile boolean diskFull;
 
     /** Makes each snapshot seem to stand so many entries before the one that it does. */
@@ -313,8 +313,8 @@ volatile boolean isolated;
                     if (!isolated) {
                         receiver.accept(from, message);
                         Message heard = InPlace.parse(Message.parser(), ByteString.copyFrom(message));
-if (heard.hasAppend()) {
-toldToRest = heard.getAppend().getRests();
+                        if (heard.hasAppend()) {
+                            toldToRest = heard.getAppend().getRests();
                             appendsHeard.incrementAndGet();
                         }
                     }

@@ -57,6 +57,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The drills' devices choose gateways](devices-choose-gateways.md): the client's own code for 2 million of them, and callers who reconnect.
 - [Sign-in](sign-in.md): providers' tokens, the account of a `sub`, floods of bad tokens, and CORS.
 - [Revocation](revocation.md): where it is stored, how gateways hear of it, and why its answer waits for the next second.
+- [Offers](offers.md): which key signs them, why their id is their key, and what they cost.
 - [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
 - [A full gateway](full-gateway.md): whose requests it reads, and why some started late.
 - [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*

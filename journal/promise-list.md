@@ -50,6 +50,17 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - K7 A hold that is due cannot be captured, even before a tick. An open one is captured or voided without the archive, and is not due until five minutes after an outage of the archive last turned its merchant away. [storage-format], [archive]
 - K8 A group's time never goes back, and follows its voters' median if the leader's clock is off. No promise of money or stock depends on it. Hosts' clocks need not agree. [storage-format], [deployment]
 
+## Offers and card orders
+
+- F1 A checkout with an offer pays exactly its total: the lines plus tax and shipping, less discounts. Otherwise it gets 409. [api]
+- F2 An offer pays at most once, and only under its id. Another key gets 400, and closing that key is truthful. [api]
+- F3 Another shopper's offer or an altered one gets 403. A token never passes for an offer, nor an offer for a token. [api]
+- F4 An expired offer gets 409, and one whose key is retired 403. A paid one still replays, as does a plain checkout that paid before `offers: required`. [api]
+- F5 The merchant never has the fee. The operator has it within a minute, and refunds and partial captures return it in proportion. [api]
+- F6 Neither an offer nor its checkout waits on the operator's shard, and an offer's age does not make its checkout a stale request. [api]
+- F7 A card order takes its units and moves none of its shopper's money. It is funded once or expires with its offer, never both, and its refunds go to its funder. [api]
+- F8 While an older release runs, offers get 503, and `apply` refuses `offers: required`. No term is ever dropped. [api]
+
 ## Store
 
 - S1 Reads are linearizable. Crashes, power cuts and one empty, old or foreign disk lose no acknowledged write. [store]

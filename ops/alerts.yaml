@@ -48,7 +48,7 @@ groups:
       # The window is the wait: 25 s of failure can fill it once, but not twice.
       - alert: PaymentsDown
         expr: >
-          (sum(increase(tallowpay_http_responses_total{route=~"checkout|refund|capture|void_hold|payout|top_up|close_key", code!~"401|429|5.."}[30s])) or vector(0))
+          (sum(increase(tallowpay_http_responses_total{route=~"checkout|refund|capture|void_hold|fund|payout|top_up|close_key", code!~"401|429|5.."}[30s])) or vector(0))
           < 0.1 * (sum(increase(tallowpay_edge_attempts_total{flow="payment"}[30s])) > 5)
         for: 5s
         labels: {severity: page}

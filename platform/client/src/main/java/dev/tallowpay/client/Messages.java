@@ -150,17 +150,21 @@ public final class Messages {
     public record Offer(String id, String offer, long total, String expires, List<QuotedItem> items) {}
 
     /** An {@link Offer}'s id and text, with the options of a {@link Checkout}. */
-    public record OfferedCheckout(String id, String offer, String reference, boolean clearCart) {
+    public record OfferedCheckout(String id, String offer, String reference, boolean clearCart, boolean clearBought) {
         public OfferedCheckout(String id, String offer) {
-            this(id, offer, "", false);
+            this(id, offer, "", false, false);
         }
 
         public OfferedCheckout withReference(String text) {
-            return new OfferedCheckout(id, offer, text, clearCart);
+            return new OfferedCheckout(id, offer, text, clearCart, clearBought);
         }
 
         public OfferedCheckout clearingCart() {
-            return new OfferedCheckout(id, offer, reference, true);
+            return new OfferedCheckout(id, offer, reference, true, false);
+        }
+
+        public OfferedCheckout clearingBought() {
+            return new OfferedCheckout(id, offer, reference, false, true);
         }
     }
 

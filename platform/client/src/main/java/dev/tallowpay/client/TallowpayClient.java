@@ -139,11 +139,7 @@ public final class TallowpayClient {
         Basket basket = checkout.basket();
         Map<String, Object> body = new HashMap<>(Map.of(
                 "merchant", basket.merchant(), "items", basket.items(), "expected_total", checkout.expectedTotal()));
-        if (checkout.clearCart()) {
-            body.put("clear_cart", true);
-        } else if (checkout.clearBought()) {
-            body.put("clear_cart", "bought");
-        }
+        addClearing(body, checkout.clearCart(), checkout.clearBought());
         return pay("/v1/checkouts", body, checkout.reference(), Receipt.class);
     }
 
@@ -159,9 +155,8 @@ public final class TallowpayClient {
     }
 
     public Write<Receipt> checkout(OfferedCheckout checkout) {
-        Map<String, Object> body = checkout.clearCart()
-                ? Map.of("offer", checkout.offer(), "clear_cart", true)
-                : Map.of("offer", checkout.offer());
+        Map<String, Object> body = new HashMap<>(Map.of("offer", checkout.offer()));
+        addClearing(body, checkout.clearCart(), checkout.clearBought());
         return pay("/v1/checkouts", body, checkout.reference(), Receipt.class).withKey(checkout.id());
     }
 
@@ -274,6 +269,12 @@ public final class TallowpayClient {
      */
     public Call<KeyState> closeKey(String key) {
         return new Call<>(gateways, Request.toClose(key));
+    }
+
+    private static void addClearing(Map<String, Object> checkout, boolean all, boolean bought) {
+        if (all || bought) {
+            checkout.put("clear_cart", all ? true : "bought");
+        }
     }
 
     private static Target productAt(String sku) {

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.client.Call;
 import dev.tallowpay.client.Messages.Adjustment;
 import dev.tallowpay.client.Messages.Basket;
+import dev.tallowpay.client.Messages.CartLine;
 import dev.tallowpay.client.Messages.Event;
 import dev.tallowpay.client.Messages.Item;
 import dev.tallowpay.client.Messages.Offer;
 import dev.tallowpay.client.Messages.OfferTerms;
+import dev.tallowpay.client.Messages.OfferedCheckout;
 import dev.tallowpay.client.Messages.Order;
 import dev.tallowpay.client.Messages.Product;
 import dev.tallowpay.client.Messages.Receipt;
@@ -80,9 +82,16 @@ class MarketplaceTest extends CommandTest {
         assertEnds(callers.ann.checkout(altered(offer)), Outcome.REFUSED, "invalid_offer");
         assertThat(get(callers.ann.lookUpKey(offer.id())).state()).isEqualTo("open");
 
-        Receipt receipt = get(callers.ann.checkout(offer));
+        get(callers.ann.addToCart("m", "tea", 3));
+        OfferedCheckout checkout = new OfferedCheckout(offer.id(), offer.offer())
+                .withReference("no. 1")
+                .clearingBought();
 
-        assertThat(get(callers.ann.checkout(offer))).isEqualTo(receipt);
+        Receipt receipt = get(callers.ann.checkout(checkout));
+
+        assertThat(get(callers.ann.checkout(checkout))).isEqualTo(receipt);
+        assertEnds(callers.ann.checkout(offer), Outcome.REFUSED, "key_reused");
+        assertThat(get(callers.ann.cart()).items()).containsExactly(new CartLine("m", "tea", 1));
         assertEnds(callers.ann.checkout(altered(offer)), Outcome.REFUSED, "invalid_offer");
         assertThat(stray.close().outcome()).isEqualTo(Outcome.NOT_APPLIED);
         assertThat(callers.running.balance("shopper:ann")).isEqualTo(CREDIT - 1_500);
@@ -91,8 +100,8 @@ class MarketplaceTest extends CommandTest {
         Order order = get(callers.merchant.order(receipt.orderId()));
         assertThat(order.adjustments()).containsExactlyElementsOf(TAXED.adjustments());
         assertThat(order)
-                .extracting(Order::total, Order::fee, Order::feeCaptured, Order::feeRefunded)
-                .containsExactly(1_500L, 150L, 150L, 50L);
+                .extracting(Order::reference, Order::total, Order::fee, Order::feeCaptured, Order::feeRefunded)
+                .containsExactly("no. 1", 1_500L, 150L, 150L, 50L);
         Event paid = get(callers.ann.events(FROM_START, 1)).events().getFirst();
         assertThat(paid.adjustments()).contains(new Adjustment("shipping", 500));
         assertThat(paid.fee()).isEqualTo(150);

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
-import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ public final class OfferSeals {
 
     private final Supplier<List<TokenKeys.Key>> accepted;
     private List<TokenKeys.Key> keys = List.of();
-    private List<Mac> macs = List.of();
+    private List<TokenSigner> signers = List.of();
 
     /**
      * An offer's content.
@@ -40,7 +39,7 @@ public final class OfferSeals {
     public String seal(byte[] content) {
         byte[] spelled = ENCODER.encode(content);
         return new String(spelled, US_ASCII) + "."
-                + ENCODER.encodeToString(macs().getFirst().doFinal(spelled));
+                + ENCODER.encodeToString(signers().getFirst().sign(spelled, 0, spelled.length));
     }
 
     /** Null if the text does not have an offer's form. */
@@ -50,20 +49,18 @@ public final class OfferSeals {
         if (dot < 0 || text.length != offer.length()) {
             return null;
         }
-        byte[] spelled = Arrays.copyOf(text, dot);
         try {
-            return new Unsealed(
-                    Base64.getUrlDecoder().decode(spelled),
-                    isSigned(spelled, Arrays.copyOfRange(text, dot + 1, text.length)));
+            return new Unsealed(Base64.getUrlDecoder().decode(Arrays.copyOf(text, dot)), isSigned(text, dot));
         } catch (IllegalArgumentException _) {
             return null;
         }
     }
 
     /** Both parts count as they are spelled, which leaves an offer only one spelling. */
-    private boolean isSigned(byte[] spelled, byte[] signature) {
-        for (Mac mac : macs()) {
-            if (MessageDigest.isEqual(ENCODER.encode(mac.doFinal(spelled)), signature)) {
+    private boolean isSigned(byte[] text, int dot) {
+        byte[] signature = Arrays.copyOfRange(text, dot + 1, text.length);
+        for (TokenSigner signer : signers()) {
+            if (MessageDigest.isEqual(ENCODER.encode(signer.sign(text, 0, dot)), signature)) {
                 return true;
             }
         }
@@ -71,14 +68,14 @@ public final class OfferSeals {
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.
-    private List<Mac> macs() {
+    private List<TokenSigner> signers() {
         List<TokenKeys.Key> current = accepted.get();
         if (current != keys) {
             keys = current;
-            macs = current.stream()
-                    .map(key -> Hs256.mac(Hs256.mac(key.secret()).doFinal(PURPOSE)))
+            signers = current.stream()
+                    .map(key -> new TokenSigner(new TokenSigner(key.secret()).sign(PURPOSE, 0, PURPOSE.length)))
                     .toList();
         }
-        return macs;
+        return signers;
     }
 }

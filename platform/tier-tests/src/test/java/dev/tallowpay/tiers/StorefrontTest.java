@@ -11,6 +11,8 @@ import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Offer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,24 @@ class StorefrontTest {
         Response replay = World.answer(world.attemptAndAwaitCredit(refund));
         assertThat(replay.getReplayed()).isTrue();
         assertThat(world.balance(shopper)).isEqualTo(101);
+    }
+
+    @Test
+    void aRefundIsStillThereOnceALaterOneHasFollowed() {
+        String order = buyAllThatTheShopperCan();
+        List<Reply> replies = new ArrayList<>();
+        for (int round = 1; round <= 2; round++) {
+            for (String key : List.of("first", "second", "third")) {
+                world.sendAndAwaitCredit(
+                        0, Calls.refund(merchant, key, order, 10), Duration.ofSeconds(9), replies::add);
+            }
+            world.time.pass(Duration.ofSeconds(10));
+        }
+
+        assertThat(replies)
+                .hasSize(6)
+                .map(World::answer)
+                .allMatch(answer -> answer.hasRefunded() && !answer.getCreditLost());
     }
 
     @Test

@@ -137,14 +137,14 @@ public final class Past {
         return whole;
     }
 
-    /** Sealed history keeps only an order's latest refund at hand, so there a later one stands for it. */
+    /** Only an order's latest refund can be looked up, so it stands for the earlier ones. It can pass one only in a move. */
     public boolean hasRefund(Party shopper, ByteString serial, long version) {
         OrderId order = OrderId.newBuilder()
                 .setShopper(shopper.getShopper())
                 .setSerial(serial)
                 .build();
         return withSerial(StorageKeys.owner(shopper), serial, Span.EMPTY, 0).stream()
-                        .anyMatch(item -> item.entry().getStatus().getVersion() == version)
+                        .anyMatch(item -> item.entry().getStatus().getVersion() >= version)
                 || history.orders(shopper, List.of(order)).getFirst().events().stream()
                         .anyMatch(event -> event.getEntry().getStatus().getVersion() >= version);
     }

@@ -139,6 +139,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Accounts in cells](account-cells.md): changed in place, and how rare a flush may be.
 - [The flat store](flat-store.md): a design for format 7, which is not built.
 - [One record for every movement of money](flat-posting.md): a third off applying, and five wrong guesses.
+- [The feed of all orders](feed.md): a cursor of slots and times, with nothing stored.
 
 ## Operation
 

@@ -42,6 +42,9 @@ public final class FeedReaders {
 
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(2);
 
+    /** A page costs as much as a hundred of its events, so a reader who keeps up lets some gather. */
+    private static final Duration GATHERING = Duration.ofMillis(40);
+
     private final Loop loop;
     private final Service pricing;
     private final Set<Reader> readers = new LinkedHashSet<>();
@@ -67,7 +70,13 @@ public final class FeedReaders {
         }
         Reader reader = new Reader(first, until, done);
         readers.add(reader);
-        reader.queue();
+        boolean gathers = first.as(Request.parser()).getReadFeed().getAfter().getAtEnd()
+                && first.context().deadline().remainingNanos(loop.nanos()) > SEARCH_TIME.toNanos();
+        if (gathers) {
+            loop.after(GATHERING, reader::queue);
+        } else {
+            reader.queue();
+        }
         return reader::giveUp;
     }
 

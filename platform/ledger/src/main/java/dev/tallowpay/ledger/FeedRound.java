@@ -17,7 +17,6 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Strand;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.EventsQuery;
@@ -39,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** One read of the feed. It asks the groups of all the cursor's tracks at once, and one that fails holds up only its own slots. */
 final class FeedRound {
     private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** About 1,000 events. A gateway's loop takes 3 ms to word them, while checkouts wait. */
+    private static final int PAGE_BYTES = 64 * 1024;
 
     private record Moved(List<Strand> strands, long latestMs) {}
 
@@ -80,7 +82,7 @@ final class FeedRound {
         awaited = 1;
         for (FeedTrack track : all) {
             if (node.roster().hasGroup(track.getGroup())) {
-                ask(track, (int) (StoreLimits.PAGE_BYTES / (isBehind(track) ? behind : all.size())));
+                ask(track, (int) (PAGE_BYTES / (isBehind(track) ? behind : all.size())));
             } else if (track.getStrandsCount() > 0) {
                 inherit(track);
             }
@@ -187,9 +189,12 @@ final class FeedRound {
         }
         exchange.call().context().feedback().queued(longestQueueNanos);
         moved.forEach(each -> tracks.deal(each.strands, each.latestMs, exchange.routing()::shardOfSlot));
+        boolean atEnd = !events.isEmpty()
+                && events.size() < PAGE_BYTES / 2
+                && tracks.all().stream().noneMatch(FeedRound::isBehind);
         FeedSlice slice = FeedSlice.newBuilder()
                 .setEvents(events)
-                .setNext(tracks.toCursor())
+                .setNext(tracks.toCursor().toBuilder().setAtEnd(atEnd))
                 .setMore(more || failure != null)
                 .build();
         if (cursorIsLost) {

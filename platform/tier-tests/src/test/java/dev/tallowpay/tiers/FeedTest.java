@@ -143,6 +143,22 @@ class FeedTest extends Shop {
     }
 
     @Test
+    void aReaderWhoKeepsUpLetsEventsGather() {
+        for (int i = 0; i < 100; i++) {
+            Request.Builder checkout =
+                    Calls.checkout(world.subjectOn(1, "shopper:near"), "k" + i, merchant, "tea", 1, 100);
+            world.time.after(Duration.ofMillis(3L * i), () -> world.send(0, checkout, World.BUDGET, _ -> {}));
+        }
+        while (reader.seen.size() < World.OPENING_CREDIT / 100) {
+            int before = replies.size();
+            await(Duration.ofSeconds(20));
+            world.time.runUntil(() -> replies.size() > before);
+            reader.take(World.answer(replies.getLast()).getFeed());
+        }
+        assertThat(replies).hasSizeLessThan(10);
+    }
+
+    @Test
     void aCrowdOfReadersHasFewCallsUnderWay() {
         world.network.delay = Duration.ofMillis(50);
         for (int i = 0; i < 1_100; i++) {

@@ -32,12 +32,13 @@ final class FeedQueries {
         if (!since.isEmpty()) {
             throw Problem.INVALID_FIELD.because("since is for the first page only, so it cannot go with after");
         }
-        FeedTracks tracks = new FeedTracks(cursorIn(after)).within(slots);
+        FeedCursor cursor = cursorIn(after);
+        FeedTracks tracks = new FeedTracks(cursor).within(slots);
         if (!tracks.slots().equals(slots)) {
             throw Problem.INVALID_FIELD.because(
                     "after is a cursor of another part; give the part and parts that it came with");
         }
-        return ReadFeed.newBuilder().setAfter(tracks.toCursor());
+        return ReadFeed.newBuilder().setAfter(tracks.toCursor().toBuilder().setAtEnd(cursor.getAtEnd()));
     }
 
     static String spell(FeedCursor cursor) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,6 +202,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Nullable
     Session session() {
         return session;
+    }
+
+    /** A pause's backlog is served one request at a time, since the time that each takes decides on the next. */
+    void serve(Inbound request, Consumer<Outbound> respond) {
+        all.handler().handle(request, respond);
+        if (intake.overdue()) {
+            all.handler().hurry();
+        }
     }
 
     /** A request's headers have come. */

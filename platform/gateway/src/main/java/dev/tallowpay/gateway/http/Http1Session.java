@@ -177,7 +177,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             boolean keptAliveByDefault = next.head().protocolVersion().isKeepAliveDefault();
             boolean headOnly = next.head().method().equals(HttpMethod.HEAD);
             connection.hold(-next.request().heldBytes());
-            connection.all().handler().handle(next.request(), new Responder(connection) {
+            connection.serve(next.request(), new Responder(connection) {
                 @Override
                 void send(Outbound answer) {
                     respond(answer, keptAliveByDefault, headOnly);

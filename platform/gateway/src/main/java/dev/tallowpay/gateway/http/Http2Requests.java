@@ -223,7 +223,7 @@ final class Http2Requests {
         request.cameOn(connection);
         stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
-        connection.all().handler().handle(request, stream);
+        connection.serve(request, stream);
     }
 
     void respond(Http2Stream stream, Outbound answer) {

@@ -110,7 +110,8 @@ final class Intake {
         return !age.pinned() && overdue();
     }
 
-    private boolean overdue() {
+    /** Whether the input being read has waited through a pause, or lies behind such input. */
+    boolean overdue() {
         return waitedNanos() > PAUSE_NANOS;
     }
 

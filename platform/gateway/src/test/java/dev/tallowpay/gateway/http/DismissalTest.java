@@ -82,14 +82,20 @@ class DismissalTest {
     void requestsOfAnotherKindAreHandledInFull() throws Exception {
         List<Answer> answers = inOneRead(List.of(
                 marked("first"),
-                Call.checkout("unmarked"),
+                Call.checkout("unmarked").set("x-request-id", "unmarked"),
                 marked("zero").set("attempt", "0"),
                 marked("badly-named").set("x-request-id", "x".repeat(500)),
-                Call.of("POST", "/nowhere").set("attempt", "1"),
-                Call.of("GET", "/v1/checkouts").set("attempt", "1"),
+                Call.of("POST", "/nowhere").set("attempt", "1").set("x-request-id", "nowhere"),
+                Call.of("GET", "/v1/checkouts").set("attempt", "1").set("x-request-id", "read"),
                 marked("last")));
 
-        assertThat(answers).extracting(Answer::status).containsExactly(503, 201, 201, 400, 404, 405, 503);
+        // Streams are answered in any order. The one with a bad id is given another.
+        assertThat(answers)
+                .extracting(answer -> answer.status() == 400
+                        ? "400"
+                        : answer.status() + " " + answer.headers().get("x-request-id"))
+                .containsExactlyInAnyOrder(
+                        "503 first", "201 unmarked", "201 zero", "400", "404 nowhere", "405 read", "503 last");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.recent;
 
+import java.util.zip.CRC32C;
 import dev.tallowpay.rpc.wire.Span;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ final class ItemPages {
     private final List<ByteBuffer> spare = new ArrayList<>();
 
     private final Arena memory;
+    private final CRC32C checksum = new CRC32C();
 
     /** The latest items, which belong in the last page. One long copy need not read the page's memory first. */
     private byte[] staged = new byte[STAGED_BYTES];
@@ -67,8 +69,15 @@ final class ItemPages {
     void settle() {
         if (stagedBytes > 0) {
             pages.getLast().put(staged, 0, stagedBytes);
+            checksum.update(staged, 0, stagedBytes);
             stagedBytes = 0;
         }
+    }
+
+    /** Of all items, end to end. */
+    int checksum() {
+        settle();
+        return (int) checksum.getValue();
     }
 
     private ByteBuffer pageOf(int address) {
@@ -131,6 +140,7 @@ final class ItemPages {
         pages.clear();
         stagedBytes = 0;
         room = 0;
+        checksum.reset();
     }
 
     /** Copies items end to end into an array that the next call uses again. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.recent;
 
+import dev.tallowpay.store.format.KnownCommands;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallowpay.rpc.wire.Span;
@@ -86,10 +87,17 @@ public final class RecentHistory {
         if (open().messageBytes() == 0) {
             group.setOpenSinceMs(group.getTimeMs());
         }
-        checksum.reset();
-        checksum.update(owner);
-        checksum.update(message.array(), message.offset(), message.length());
-        group.setHistorySum(group.getHistorySum() + StorageKeys.spread((int) (checksum.getValue() + sequence)));
+        if (group.getFormat() < KnownCommands.RECORD_FORMAT) {
+            checksum.reset();
+            checksum.update(owner);
+            checksum.update(message.array(), message.offset(), message.length());
+            addToSum(checksum.getValue() + sequence);
+        }
+    }
+
+    /** From format 7 a segment counts once, as it is sealed. Until then a scan reads its items themselves. */
+    private void addToSum(long hash) {
+        group.setHistorySum(group.getHistorySum() + StorageKeys.spread((int) hash));
     }
 
     public long hashOfKey(byte[] owner, byte[] serial) {
@@ -137,6 +145,9 @@ public final class RecentHistory {
     public long seal() {
         Segment full = open();
         full.pages().settle();
+        if (group.getFormat() >= KnownCommands.RECORD_FORMAT) {
+            addToSum(full.pages().checksum() + group.getOpenSegment());
+        }
         history.enterFormat(group.getFormat());
         history.seal(group.getOpenSegment(), group.getOpenSinceMs(), full::ownersOf);
         files.forget();

@@ -24,6 +24,7 @@ public final class Fields {
     static final int TAG = 8;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int VARINT_BITS = 7;
     private static final int MORE = 1 << VARINT_BITS;
 
@@ -104,13 +105,22 @@ public final class Fields {
     /** Returns its length. */
     int skipText() {
         int length = length();
-        int all = 0;
-        for (int i = at; i < at + length; i++) {
-            all |= bytes[i];
-        }
-        check(all >= 0 || isUtf8(length));
+        check(isAscii(length) || isUtf8(length));
         at += length;
         return length;
+    }
+
+    /** A word at a time, so that the processor need not guess the length of a short text. It may say no near the array's end. */
+    private boolean isAscii(int length) {
+        int last = at + (length & -Long.BYTES);
+        if (last > bytes.length - Long.BYTES) {
+            return false;
+        }
+        long all = (long) WORD.get(bytes, last) & ~(-1L << (Byte.SIZE * (length % Long.BYTES)));
+        for (int i = at; i < last; i += Long.BYTES) {
+            all |= (long) WORD.get(bytes, i);
+        }
+        return (all & HIGH_BITS) == 0;
     }
 
     /** Goes into this message field, until {@link #leave} is given the result. */

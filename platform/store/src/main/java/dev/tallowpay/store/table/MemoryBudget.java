@@ -18,7 +18,7 @@ public record MemoryBudget(int bufferBytes, long cacheBytes, int keyFilterBytes,
 
     /** The most bytes of commands between two flushes. A replica with a small heap is likely to be a slow one. */
     public long replayBytes() {
-        return 4L * bufferBytes;
+        return 6L * bufferBytes;
     }
 
     public static MemoryBudget forHeap(long heapBytes) {

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state.bench;
 
+import dev.tallowpay.store.format.KnownCommands;
 import static dev.tallowpay.store.state.Build.ownersOn;
 
 import dev.tallowpay.store.api.v4.Answer;
@@ -51,6 +52,7 @@ public final class Replay {
         try (StateMachine state = open(folder.resolve("live"));
                 DataOutputStream log =
                         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(folder.resolve("log"))))) {
+            state.enterFormat(KnownCommands.NEWEST_FORMAT);
             for (int checkouts = 0; checkouts < 4 * shoppers; checkouts += ENTRY) {
                 serve(state, traffic, new DataOutputStream(OutputStream.nullOutputStream()));
             }

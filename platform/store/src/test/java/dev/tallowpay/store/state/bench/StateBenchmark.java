@@ -60,6 +60,7 @@ public final class StateBenchmark {
         this.traffic = new Traffic(shoppers);
         this.folder = folder;
         this.state = open(folder);
+        state.enterFormat(KnownCommands.NEWEST_FORMAT);
     }
 
     /** Arguments: an empty folder, "checkout" or "cart", the number of writes, and the shard's shoppers. */

@@ -137,7 +137,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The store's changes that need no format](store-quick-wins.md): one that was kept, and two that showed no gain.
 - [The store's loop and log](store-loop.md): searches in batches, longer rounds, and a stall twice a second.
 - [Accounts in cells](account-cells.md): changed in place, and how rare a flush may be.
-- [The flat store](flat-store.md): a design for format 7, which is not built.
+- [The flat store](flat-store.md): its design, what became of each part, and what stands in the way.
+- [Records in the log](logged-records.md): what format 7 saves each replica, and why credits are packed at their destination.
 - [One record for every movement of money](flat-posting.md): a third off applying, and five wrong guesses.
 - [The feed of all orders](feed.md): a cursor of slots and times, with nothing stored.
 

@@ -59,7 +59,7 @@ That minute had too few flushes for merges to reach their steady cost.
 | 256 MiB | 1,410,000 | 4.8 s | 0.50 | 1.8 µs |
 | The design's | 3,000,000 | About 9 s | 0.29 | 1.1 µs |
 
-**The design's estimate was wrong:** 3 million records in 3 s needs the prototype's speed. A crash of every node at full load only just kept its promise of 15 s, so the limit is 128 MiB. The log keeps 256 MiB in any case, so it does not grow.
+**The design's estimate was wrong:** 3 million records in 3 s needs the prototype's speed. A crash of every node at full load only just kept its promise of 15 s, so the limit was 128 MiB, until [records](logged-records.md) allowed 192. The log keeps 256 MiB in any case, so it does not grow.
 
 Bytes alone bound nothing on a slow machine. In a drill on four overloaded cores, without the AOT cache, all six stores were killed at 8,000 requests a second. Goodput was back after 15.3 s, of which about 10 went to starting and 2.5 to applying.
 Since then a flush is also due once applying has taken 2 s. That drill was not run again.

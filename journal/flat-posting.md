@@ -45,4 +45,5 @@ A first version checked nothing in `Movement.of`. `BadRequestTest` then stored a
 ## What stands in the way
 
 [The prototype](flat-store.md) applies a checkout in about 0.5 µs a replica, since one record with fields at fixed places serves as the command, both entries and the credit. Under format 6 each of those has bytes of its own, and old replicas compare their checksums.
+Format 7 now has [such records in the log](logged-records.md).
 Letting `FlatNotice` stand in for the format's check of a delivery would need no format, and save an estimated 0.2 µs a replica. It was left, since that check also knows each enum's values.

@@ -67,5 +67,5 @@ Filling a segment with zeros doubles the log's writes. In a loop of writes and s
 | 130 KB | 129; 374 | 133; 169 |
 | 260 KB | 206; 572 | 269; 289 |
 
-So zeros cost CPU only for the largest frames, at most 0.1 µs a checkout, and always halve a sync's time. They stay. But at 250,000 a second on 32 cores they are a quarter of what the disk takes, and its syncs then stall now and again. [A patch](../experiments/store-loop) that leaves them out for large frames needs a trial at that rate.
+So zeros cost CPU only for the largest frames, at most 0.1 µs a checkout, and always halve a sync's time. They stay. But at 250,000 a second on 32 cores they are a quarter of what the disk takes, and its syncs then stall now and again. [A patch](../experiments/store-loop) would leave them out for large frames. Format 7 [writes over retired files](logged-records.md) instead.
 Linux counts a whole 256 KB folio as written for each small frame, so `write_bytes` overstates the log.

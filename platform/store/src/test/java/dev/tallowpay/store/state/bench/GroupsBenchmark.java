@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 
 /**
  * What one replica spends on a checkout among three groups that settle with each other, from the bytes of the log's entries
- * on. One of the three answers as a leader does, so the figures are a third of a group's. See bench/state.
+ * on. One of the three answers as a leader does. Only a leader searches and is pulled from. See bench/state.
  */
 public final class GroupsBenchmark {
     private static final int GROUPS = 3;

@@ -7,8 +7,6 @@ A checkout was parsed or rewritten five times: by the gate, the search, the appl
 
 A prototype inside the real store took 12 on one shard, and 21 on three. It served only plain checkouts and credits, on six busy cores. The design allowed 14.5.
 
-@STAGES@
-
 ## One engine, and a codec for each format
 
 A rolling upgrade must serve throughout. Until the format rises, the new build must therefore apply old entries, seal the same bytes as an old replica, and give it snapshots that it can open.

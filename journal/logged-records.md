@@ -23,7 +23,16 @@ Each replica parsed, checked and hashed every checkout and every credit again, a
 `bench/state groups` settles three groups with each other in one process: 2 million shoppers, 50,000 merchants with skewed sales, and the nodes' JVM flags. The machine was a Xeon whose other 27 cores were busy, so only builds that ran side by side compare. Steal was not recorded.
 Figures are CPU-ns for a checkout and its credit, on one replica.
 
-@TOTALS@
+| Three stretches of one run | 07a8312c | Now, in format 6 | Now, in format 7 |
+|---|--:|--:|--:|
+| Applying checkouts | 2,402; 2,426; 2,270 | 2,171; 2,176; 2,022 | 1,571; 1,574; 1,462 |
+| Applying credits and receipts | 962; 948; 880 | 921; 923; 856 | 538; 529; 492 |
+| Sealing | 2,037; 2,107; 2,044 | 2,014; 2,034; 1,941 | 1,971; 1,993; 1,928 |
+| The one merge of indexes | 948 | 971 | 695 |
+| The search, on a leader only | 1,638; 1,544; 1,508 | 1,926; 1,856; 1,779 | 1,907; 1,849; 1,795 |
+| Bytes in the log | 221 | 221 | 221 |
+
+The search now also opens credits. The leader's gate, which took about 170 for them and now takes next to none, is not in that row.
 
 Single changes are read from one profile before and one after. The leader's parser, which did not change, took 418 and 394 in them.
 
@@ -41,7 +50,7 @@ Single changes are read from one profile before and one after. The leader's pars
 
 A restart applies 192 MiB of commands again in 3.4 s, as it did 128 MiB (`bench/state replay`, side by side, once). That is 857,000 checkouts for 706,000, so the limit of a flush was raised.
 
-@CLUSTER@
+In a drill on two groups, all six stores lost power at 6,000 requests a second, once one group's log had begun to write over retired files. No write was lost or doubled.
 
 ## What lost, or was left
 

@@ -1,12 +1,12 @@
 package dev.tallowpay.store.recent;
 
-import java.util.zip.CRC32C;
 import dev.tallowpay.rpc.wire.Span;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Items end to end, in pages outside the heap that are used again. Addresses rise. What is written never changes until it is cleared. */
 final class ItemPages {

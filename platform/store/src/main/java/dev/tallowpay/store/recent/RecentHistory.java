@@ -1,6 +1,5 @@
 package dev.tallowpay.store.recent;
 
-import dev.tallowpay.store.format.KnownCommands;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tallowpay.rpc.wire.Span;
@@ -9,6 +8,7 @@ import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.table.StorageKeys;

@@ -1,11 +1,11 @@
 package dev.tallowpay.store.state.bench;
 
-import dev.tallowpay.store.format.KnownCommands;
 import static dev.tallowpay.store.state.Build.ownersOn;
 
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.RocksStateMachine;

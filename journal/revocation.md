@@ -51,6 +51,30 @@ It costs half a second on average, and a caller who revokes one subject at a tim
 
 A token that is newer than the latest revocation costs two volatile reads. An older one costs the slot's hash as well, and a SHA-256 only if it is also older than its slot's latest.
 
+| One check, in a loop of its own | ns |
+|---|--:|
+| A token that is newer than every revocation | 1 to 12 |
+| An older one, with 1,000 subjects revoked | 114 |
+| An older one, with all lists full, which took 8.8 MiB of heap | 512 |
+
+Neither a whole checkout nor an idle cluster was timed with and without this. The idle calls above are arithmetic.
+
+## On real processes
+
+Twelve nodes (2/3/1/6) on three cores of an overloaded virtual machine, one run. Times are from the 201.
+
+| | |
+|---|---|
+| 20 revocations | Each was answered in 0.04 to 1.03 s. Both gateways refused the token within 0.73 s, and its waiting poll of events or of the feed got 401 within 0.63 s. Every token that was made at once after the 201 worked. |
+| 4 more, with the hub frozen | Both gateways refused within 1.02 s. |
+| 5,000, with 400 at a time | 13 s. Two got 503. |
+| A gateway killed and started, twice | Its first 200 answers to revoked tokens were all 401. |
+
+## The refund's wait
+
+A refund's credit is found by its order and the version of the order's status. **Wrong guess:** that the open segment can find each version. It indexes only an order's latest refund, as sealed history does.
+So an earlier refund waited in vain once a later one had arrived, and its replay said `credit_lost`. Now a later one stands for it. `StorefrontTest.aRefundIsStillThereOnceALaterOneHasFollowed` failed before.
+
 ## What is left open
 
 - A gateway that wakes from a pause serves its backlog by what it knew. Holding that backlog for a fresh answer would put a second wait in front of admission.

@@ -49,6 +49,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Our own HTTP/2](own-http2.md): framing it ourselves.
 - [A gateway's cost](gateway-cost.md): the CPU of one request.
 - [The tiers' cost](tiers-cost.md): turns, collections, the compiler's flags, and each tier's floor.
+- [Why a gateway costs three times its benchmark](hyper-threads.md): busy cores, wake-ups, stages, shapes, and an ordinary mix's tail.
 - [Every endpoint](endpoints.md): small and large inputs, against 0.3.0.
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
 - [A connection for each device](a-connection-each.md): what one costs, and how our client's handshakes fed an outage.

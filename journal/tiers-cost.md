@@ -83,7 +83,7 @@ The profiles are flat. Shares of the gateway's process at 28,000 a second, befor
 | A receipt worded where it lies | Its parsing had 2.5% of the gateway's profile; not timed |
 | Two readings of the clock fewer in the gateway, one in the other tiers | They had 1.3%, 1.1% and 1.7%; not timed |
 | Two capturing lambdas as records | They had 1.6% of the gateway and 2.4% of pricing; not timed |
-| Not kept: a turn's requests go through the gateway stage by stage ([the patch](../experiments/staged-gateway/stages.patch), for 309f02a3) | 8% of the gateway, twice. A refusal would no longer be known while its read is decoded, which dismissing a backlog needs |
+| Not kept [until later](hyper-threads.md): a turn's requests go through the gateway stage by stage | 8% of the gateway, twice. A refusal would no longer be known while its read is decoded, which dismissing a backlog needs |
 | Not built: JSON straight into protobuf's bytes | About 4%, for a second copy of every limit |
 
 `GatewayBytesTest` and `TiersBytesTest` fail if a checkout allocates or sends a tenth more than it does now. They count the bodies of calls, and not the heads of the links' frames.

@@ -131,9 +131,30 @@ The slowest at the other two rates came with syncs of about 100 ms.
 With the data in memory, 386f306c served 98.8% of 340,000 on 6 gateways, whose loops were 90% busy, and 99.4% on 8. The p99s were 159 to 398 and 97 to 253 ms, but the first run lost 0.8 cores to the host.
 Both took 60 to 61 CPU-µs and over 20 cores. So the disk is not the first limit, and 8 gateways will be needed next. No shape clearly wins yet, so `compact` stays.
 
+## With the gateway's stages and the store's records (987ac3bf)
+
+| Offered a second | 260,000 | 310,000 | 360,000 |
+|---|--:|--:|--:|
+| Good | 100% | 100% | 95% |
+| CPU-µs | 54 | 52 | 59 |
+| Gateway; pricing; ledger; store | 14.3; 5.1; 5.2; 30 | 14.2; 4.9; 5.1; 28 | 18; 5.3; 5.2; 31 |
+| Cores busy: nodes; generator; stolen by the host | 14.5; 3.4; 0.02 | 16.6; 3.9; 0.01 | 20.3; 4.8; 0.02 |
+| p50, ms | 17 | 22 | 137 |
+| p99 of the best and worst 2 s | 29 to 40 | 37 to 59 | 275 to 1,123 |
+| Typical request: gateway; pricing; ledger; store | 2.8; 3.0; 2.3; 6.0 | 3.8; 4.0; 3.1; 6.9 | 13; 15; 16; 45 |
+| Mean of the slowest 1%, likewise | 6; 8; 8; 17 | 8; 9; 9; 21 | 21; 40; 97; 773 |
+| Percent busy: gateway; pricing; ledger | 59; 42; 43 | 68; 47; 47 | 84; 54; 54 |
+| A leader's loop; its apply thread | 51; 28 | 57; 33 | 60; 35 |
+| A leader's syncs a second; p50; p99; longest | 262; 0.7; 5; 13 | 226; 0.7; 6; 24 | 65; 1.8; 59; 164 |
+| MB/s to the disk | 440 | 508 | 695 |
+
+At 310,000 the store's 28 µs are applying 7.9, the loop 7.3, seals 5.5, flushes and their merges 2.8, the log 1.7, compiling 1.6 and index merges 0.9.
+At 360,000 index merges took 3.6, and syncs stalled. On another machine, without tracing, a slightly earlier build served all of 380,000 at 50 µs, with a p99 of 103 to 133 ms.
+
 ## What stands in the way of 600,000
 
-1. **The sum of CPU.** The p99 passes 50 ms at about 18 of 24 cores, so the target needs 30 µs. The gateway, pricing and the ledger alone take 27, and nine tenths of that is outside the kernel.
-2. **The disk.** A checkout writes 2.3 KB over three replicas. Over a quarter is zeros ahead of the log. The target would take 1.4 GB/s, and syncs already stall at times near half of that. We did not find why.
-3. **Overload costs goodput.** On 5847cb2d, 290,000 were all served, and 263,000 of 330,000. Calls in flight lengthen the pauses again, and refusals take the gateways' CPU.
-4. **The generator** takes 11 µs a request, so its 8 cores would be 85% busy.
+1. **The sum of CPU.** The p99 passes 50 ms at about 17 of 24 cores, so the target needs 28 µs. The gateway, pricing and the ledger alone take 24, and no step has a large part of it.
+2. **The cores.** [On a busy machine they are 1.75 times as slow](hyper-threads.md) as those on which the floor of 18 µs was timed. So the target may lie below the floor.
+3. **The disk.** A checkout writes 1.6 KB over three replicas. The target would take 1 GB/s, and syncs already stall at times near 0.7. We did not find why.
+4. **[Overload costs goodput](hyper-threads.md#overload).** Calls in flight lengthen the pauses again, and refusals take the gateways' CPU.
+5. **The generator** takes 11 µs a request, so its 8 cores would be 85% busy. It has not been the limit yet: at 380,000 they were 55% busy.

@@ -42,3 +42,16 @@ The generator follows each offer with its checkout, and each card order with a m
 
 The first mock answered all at once when a hang ended. That showed as an amplification of 1.66 and 1.90 at the store, with the ledger at 1.16. A funding makes three calls one after another,
 so the window that begins 100 ms after such a burst has its later calls and none of its requests. No call was repeated for it, and only delaying the burst could hide it. The mock now catches up at three times its pace.
+
+| Run of `marketplace`, on four shared cores | Money, fees, units and the feed | The rest |
+|---|---|---|
+| First draft: 2,900 requests/s, growth to 4 groups | 0 wrong in 275,924 writes | Void, since the growth took over 70 s. Amplification as above, and a recovery of 16.1 s. The rates and the growth were then cut to fit. |
+| As shipped, seed 2, beside other clusters on the same cores | 0 wrong in 114,282 | Void for the same reason. The p99 was 121 ms before any fault, recovery failed, and one window at the store had 1.207. |
+| The short form, `MarketplaceDrillTest` | 0 wrong | All five promises held. |
+
+The window of 1.207 began with a hang of the processor, which takes the fundings out of the store's organic calls while a backlog still leaves. Whether that recurs on a quiet machine is not known.
+
+## Cost
+
+`bench/offers` compares the CPU of all nodes for checkouts without and with an offer. The first version parsed the offer into generated classes and built the request anew: 77.8 against 90.0 CPU-us, in one pair of runs.
+Now the gateway copies the basket and the terms where they lie, and hashes the key's blocks once. Two pairs then gave 65.2 against 82.9, and 79.8 against 76.0, at 20,000 a second on shared cores. That is too noisy to show the goal of a tenth.

@@ -61,3 +61,15 @@ A lost hold comes back with its terms, so its capture still pays the fee. An end
 
 The quieter pair differs by 1.1 µs a replica, or 20% of the state machine's work. A part is the terms, which make an order a quarter longer, and a part the search for its sum.
 The first layout had the fee in the record's head and the rest in extras. Terms as one message that is copied unread from the offer to both entries were simpler for every tier.
+
+Once plain checkouts and their credits were [logged as records](logged-records.md), the gap grew, since a sale with terms is not packed. Three alternating runs:
+
+| | Plain | With an offer |
+|---|--:|--:|
+| The leader's search | 1,870 to 2,040 | 2,440 to 3,020 |
+| Applying checkouts | 1,650 to 1,780 | 2,230 to 2,780 |
+| Applying credits, and sweeping | 560 to 610 | 1,550 to 1,890 |
+| Seals, flushes, merges and the collector | 2,260 to 2,370 | 3,230 to 3,690 |
+
+That is 2.5 to 3.7 µs more on each replica, or 8 to 12 µs for a group. **The goal was a tenth more, and the store misses it by far:** its state machine takes 50 to 75% more.
+In a profile of searching and applying, 14% is parsing entries again, 9% the search for the sum, which misses the cache, and 4% the format's check of notices that are not packed. Not tried: packing the fee and the operator beside a sale, and fetching the sums together with the accounts.

@@ -68,3 +68,40 @@ The same again on an 8-core virtual machine, one run of each. Each cell is 0.3.0
 
 All 48 medians are quicker. Four tails are slower: three of quotes, by up to 9 ms, and with TLS that of setting a price. Small writes take up to twice the CPU at this light load, as their batches are smaller.
 In an earlier pair in clear text, on a busy machine, adding to a short cart was slower at the median too: 10.2 ms against 9.8.
+
+## After the flat store
+
+`bench/endpoints/run 30000` in clear text, on five cores of a very busy machine. Each cell is bc56b39e / 41e0a65c. It is one run of each, and **runs there differ by up to a half.**
+
+| Request | Input | p50 ms | p99 ms | CPU us a request |
+|---|---|--:|--:|--:|
+| account | 10 orders | 1.9 / 2.4 | 3.1 / 7.9 | 47 / 53 |
+| orders, page of 10 | 10 orders | 3.4 / 4.2 | 5.8 / 8.6 | 158 / 147 |
+| events, page of 10 | 10 orders | 2.9 / 3.8 | 4.9 / 8.4 | 111 / 118 |
+| account | 30,000 orders | 1.9 / 2.5 | 2.9 / 5.2 | 48 / 52 |
+| orders, page of 10 | 30,000 orders | 23.6 / 15.5 | 34.8 / 25.3 | 1,329 / 964 |
+| events, page of 10 | 30,000 orders | 2.7 / 3.6 | 5.7 / 6.9 | 114 / 118 |
+| orders, page of 500 | 30,000 orders | 42.0 / 33.4 | 1176.6 / 1087.5 | 7,190 / 5,603 |
+| events, page of 500 | 30,000 orders | 12.9 / 26.9 | 1349.6 / 51.2 | 2,037 / 2,126 |
+| quote | 1 lines | 1.4 / 1.6 | 2.4 / 3.2 | 23 / 23 |
+| checkout | 1 lines | 2.5 / 3.3 | 6.6 / 7.5 | 135 / 113 |
+| cart | 1 lines | 1.7 / 3.0 | 2.9 / 3.9 | 49 / 45 |
+| remove from cart | 1 lines | 3.5 / 4.0 | 9.0 / 11.0 | 285 / 378 |
+| add to cart | 1 lines | 3.2 / 3.6 | 10.7 / 11.4 | 188 / 339 |
+| quote | 100 lines | 3.3 / 3.9 | 5.6 / 7.8 | 133 / 125 |
+| checkout | 100 lines | 7.1 / 5.9 | 20.8 / 22.3 | 737 / 486 |
+| cart | 100 lines | 4.1 / 4.0 | 12.2 / 6.9 | 158 / 141 |
+| remove from cart | 100 lines | 10.6 / 6.0 | 24.0 / 13.4 | 548 / 486 |
+| add to cart | 100 lines | 7.5 / 3.4 | 28.0 / 9.1 | 331 / 191 |
+| refund | the large merchant | 7.7 / 8.2 | 15.3 / 17.2 | 423 / 720 |
+| replay | a checkout | 6.5 / 3.3 | 18.5 / 10.0 | 194 / 168 |
+| look up key |  | 3.0 / 2.7 | 8.6 / 8.4 | 63 / 67 |
+| close key |  | 2.8 / 3.2 | 11.8 / 10.2 | 123 / 111 |
+| set price |  | 4.7 / 5.8 | 14.7 / 13.6 | 156 / 352 |
+| top-up |  | 8.0 / 8.0 | 68.2 / 14.7 | 341 / 393 |
+
+**The aim that none be slower is not met:** 15 of the 24 medians are. Reading an account or a short cart took 0.5 to 1.3 ms longer here, and no less in an earlier run.
+We suspect the store's wait for a throng, which 32 callers who all wait set off in vain. [A patch](../experiments/store-loop/no-wait-in-vain.patch) for 1bc1dd05 spares them it.
+It was not kept, since its one run showed nothing: even quotes, which it cannot touch, were 40% slower then.
+
+A refund now waits for its credit. Before 18b05003, refunds of one order could wait for 38 s in this benchmark. Pages of 500 have a p99 of a second in both builds, for a reason that we did not look for.

@@ -47,9 +47,10 @@ so the window that begins 100 ms after such a burst has its later calls and none
 |---|---|---|
 | First draft: 2,900 requests/s, growth to 4 groups | 0 wrong in 275,924 writes | Void, since the growth took over 70 s. Amplification as above, and a recovery of 16.1 s. The rates and the growth were then cut to fit. |
 | As shipped, seed 2, beside other clusters on the same cores | 0 wrong in 114,282 | Void for the same reason. The p99 was 121 ms before any fault, recovery failed, and one window at the store had 1.207. |
+| The same with seed 3 | 0 wrong in 48,691 | Void again. A quarter of the requests failed before any fault, and so did recovery. |
 | The short form, `MarketplaceDrillTest` | 0 wrong | All five promises held. |
 
-The window of 1.207 began with a hang of the processor, which takes the fundings out of the store's organic calls while a backlog still leaves. Whether that recurs on a quiet machine is not known.
+So the whole scenario has yet to pass: it needs cores of its own. The window of 1.207 began with a hang of the processor, which takes the fundings out of the store's organic calls while a backlog still leaves. Whether that recurs on a quiet machine is not known.
 
 ## Cost
 

@@ -54,7 +54,7 @@ Two new machines then ran `up` on the folder from `init`. That took 13 and 22 s,
 
 | Patch | What it does | Tested by | Used in |
 |---|---|---|---|
-| [dead-gateways.patch](../experiments/final-read/dead-gateways.patch) | The drill's own requests pass over a dead gateway for 30 s. Without it each try there narrows their window to four, and the final read of `lost-site.yaml` had not ended after ten minutes. | The generator's unit tests | `lost-machines.yaml`, whose final read and check then took two minutes, and [the runs at scale](at-scale-0.5.0.md) |
+| `dead-gateways.patch`, [since applied](at-scale-0.5.2.md) | The drill's own requests pass over a dead gateway for 30 s. Without it each try there narrows their window to four, and the final read of `lost-site.yaml` had not ended after ten minutes. | The generator's unit tests | `lost-machines.yaml`, whose final read and check then took two minutes, and [the runs at scale](at-scale-0.5.0.md) |
 | `zones.patch`, [since applied](bugs/lone-host-never-repaired.md) | Four or five store hosts without declared zones get one each, so that any of them is repaired. From six they share three, as now. | The tests of `control` and `cluster`, `HostsTest`, and `RepairTest` on five hosts | The runs at scale, where it changes nothing |
 
 [An earlier attempt](shrinking-and-balancing.md#repair) let a repair break the rule on zones. This one keeps the rule and changes the inference, which is itself documented behaviour. So a host that is alone in its zone is still not repaired.

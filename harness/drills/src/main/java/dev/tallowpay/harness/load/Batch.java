@@ -31,6 +31,7 @@ final class Batch {
     }
 
     final Lane lane;
+    final DeadGateways dead;
 
     private final Iterator<Task> tasks;
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -44,6 +45,7 @@ final class Batch {
     private Batch(Lane lane, Iterator<Task> tasks) {
         this.lane = lane;
         this.tasks = tasks;
+        dead = new DeadGateways(lane.gateways(), lane.random);
     }
 
     /** Completes after the last task, or fails with the first that fails. */

@@ -48,12 +48,14 @@ final class Chore extends Timers.Timer implements Exchange {
     @Override
     void fire() {
         if (abandon == null) {
+            gateway = batch.dead.choose(gateway, System.nanoTime());
             lane.gateway(gateway).send(this);
             if (failures == 1) {
                 batch.fill();
             }
         } else {
             abandon.run();
+            batch.dead.failed(gateway, System.nanoTime());
             again("no answer");
         }
     }
@@ -75,6 +77,7 @@ final class Chore extends Timers.Timer implements Exchange {
     @Override
     public void answered(Answer answer, Inbox.Reading reading) {
         cancel();
+        batch.dead.answered(gateway);
         Body body = lane.bodies.read(answer, ask);
         if (answer.saysComeBack()) {
             again(answer.status() + " " + body.problem);
@@ -93,6 +96,7 @@ final class Chore extends Timers.Timer implements Exchange {
 
     @Override
     public void unreachable() {
+        batch.dead.failed(gateway, System.nanoTime());
         again("no connection");
     }
 

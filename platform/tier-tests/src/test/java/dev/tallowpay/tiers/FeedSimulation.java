@@ -58,6 +58,9 @@ final class FeedSimulation implements AutoCloseable {
     /** They have had an event that is gone, and must be told. */
     private final Set<FeedReader> misled = new HashSet<>();
 
+    /** They have not read to the end since the latest loss. */
+    private final Set<FeedReader> inDoubt = new HashSet<>();
+
     private final List<Sale> sales = new ArrayList<>();
     private final List<Shard.Rollback> copies = new ArrayList<>();
     private final Set<String> everMoved = new HashSet<>();
@@ -146,10 +149,11 @@ final class FeedSimulation implements AutoCloseable {
         }
         Response response = World.answer(answer);
         if (response.getRejection().getReason() == Rejection.Reason.UNKNOWN_CURSOR) {
-            assertThat(misled.remove(reader) || (wentBack && witnessHasMoved(reader)))
+            assertThat(misled.remove(reader) || (inDoubt.contains(reader) && witnessHasMoved(reader)))
                     .as("a refused cursor has lost an event")
                     .isTrue();
             reader.beginAgain();
+            inDoubt.remove(reader);
             cursorsLost++;
         }
         if (!response.hasFeed()) {
@@ -164,6 +168,7 @@ final class FeedSimulation implements AutoCloseable {
                 .isTrue();
         if (!response.getFeed().getMore()) {
             assertThat(misled).as("a loss is told before the end").doesNotContain(reader);
+            inDoubt.remove(reader);
             assertThat(reader.seen.containsAll(due))
                     .as("the end has all earlier events")
                     .isTrue();
@@ -205,6 +210,7 @@ final class FeedSimulation implements AutoCloseable {
         }
         copies.clear();
         wentBack = true;
+        inDoubt.addAll(readers);
         if (random.nextBoolean()) {
             world.shards.forEach(shard -> shard.clockAheadMs -= 20_000);
         }

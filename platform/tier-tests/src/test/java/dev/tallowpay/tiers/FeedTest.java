@@ -21,7 +21,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import dev.tallowpay.store.api.Placement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +103,50 @@ class FeedTest extends Shop {
             readToTheEnd();
             assertThat(reader.seen).extracting(FeedReader.Seen::sequence).containsExactlyInAnyOrder(1L, 2L, 3L);
         }
+    }
+
+    @Test
+    void aLossIsToldIfItBeginsAMillisecondAfterASale(@TempDir Path dir) throws IOException {
+        assertThat(afterTheSecondOfTwoSalesIsLost(true, dir).getRejection().getReason())
+                .isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    /** Expected to fail: see "Lost history" in journal/feed.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void butNotIfItBeginsInTheSameOne(@TempDir Path dir) throws IOException {
+        assertThat(afterTheSecondOfTwoSalesIsLost(false, dir).hasFeed())
+                .as("this known issue seems cured")
+                .isTrue();
+    }
+
+    /** The reader has had both. The lost one has the lower slot, and so came first. */
+    private Response afterTheSecondOfTwoSalesIsLost(boolean apart, Path dir) throws IOException {
+        List<String> sellers = Stream.of(merchant, world.subjectOn(1, "merchant:o"))
+                .sorted(Comparator.comparingInt(Placement::slotOf))
+                .toList();
+        sellers.forEach(seller -> world.ask(Calls.setPrice(seller, "jam", "jam", 100)));
+        String buyer = world.subjectOn(1, "shopper:near");
+        Shard shard = world.shards.get(1);
+        settle();
+
+        // A group's time stands still while its clock is behind.
+        shard.clockAheadMs = -10_000;
+        place(Calls.checkout(buyer, "kept", sellers.getLast(), "jam", 1, 100));
+        if (apart) {
+            shard.endMillisecond();
+        }
+        Shard.Rollback copy = shard.copyTo(dir.resolve("copy"));
+        place(Calls.checkout(buyer, "lost", sellers.getFirst(), "jam", 1, 100));
+        shard.clockAheadMs = 0;
+        settle();
+        readToTheEnd();
+        assertThat(reader.seen).hasSize(2);
+
+        copy.run();
+        shard.elect();
+        assertThat(shard.eventsOf(sellers.getFirst(), 0).orElseThrow().getEventsList()).isEmpty();
+        return world.ask(reader.request());
     }
 
     @Test

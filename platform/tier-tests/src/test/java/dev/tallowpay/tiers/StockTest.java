@@ -221,6 +221,11 @@ class StockTest extends Shop {
         assertThat(undecidedBesideReplays(0)).isZero();
     }
 
+    @Test
+    void soItIsBesideAsManyResendersAsUnits() {
+        assertThat(undecidedBesideReplays(100)).isZero();
+    }
+
     /** Expected to fail: see journal/bugs/shop-replays-keep-a-crowd-undecided.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test

@@ -246,7 +246,7 @@ class AmplificationTest {
 
         assertThat(withinBound(new Load(160, 480, 30, 0.5, 40), List.of(stall), 11)
                         .finished())
-                .isGreaterThan(0.88);
+                .isGreaterThanOrEqualTo(0.9);
     }
 
     @Test

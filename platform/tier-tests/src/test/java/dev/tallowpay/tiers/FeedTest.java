@@ -150,6 +150,55 @@ class FeedTest extends Shop {
     }
 
     @Test
+    void aSaleAfterALossComesThoughItsClockIsBehind(@TempDir Path dir) throws IOException {
+        assertThat(sellersSeenAfterALoss(false, dir)).contains(merchant);
+    }
+
+    /** Expected to fail: see "Lost history" in journal/feed.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void butNotIfTheLossHasUndoneAMove(@TempDir Path dir) throws IOException {
+        assertThat(sellersSeenAfterALoss(true, dir))
+                .as("this known issue seems cured")
+                .hasSize(1)
+                .doesNotContain(merchant);
+    }
+
+    /** Another merchant sells before the loss, and ours after it, at an earlier time. */
+    private List<String> sellersSeenAfterALoss(boolean moves, Path dir) throws IOException {
+        String other = world.subjectOn(0, "merchant:o");
+        world.ask(Calls.setPrice(other, "p", "tea", 100));
+        Shard slow = world.shards.get(1);
+        slow.clockAheadMs = -20_000;
+        settle();
+        place(Calls.checkout(world.subjectOn(0, "shopper:far"), "before", other, "tea", 1, 100));
+        List<Shard.Rollback> copies = new ArrayList<>();
+        for (Shard shard : world.shards) {
+            copies.add(shard.copyTo(dir.resolve("copy-" + copies.size())));
+        }
+        slow.clockAheadMs = 0;
+        if (moves) {
+            moveTheMerchantTo(0);
+        }
+        settle();
+        readToTheEnd();
+
+        slow.clockAheadMs = -20_000;
+        for (Shard.Rollback copy : copies) {
+            copy.run();
+        }
+        world.shards.forEach(Shard::elect);
+        world.restartLedger(0);
+        world.restartLedger(1);
+        world.restartPricing(0, World.PRICING);
+        place(Calls.checkout(world.subjectOn(1, "shopper:near"), "after", merchant, "tea", 1, 100));
+        slow.clockAheadMs = 0;
+        settle();
+        readToTheEnd();
+        return reader.seen.stream().map(FeedReader.Seen::merchant).toList();
+    }
+
+    @Test
     void aReaderWhoKeepsUpNeedsNoArchive() throws IOException {
         Shard shard = world.shards.get(1);
         place(buyTea("archived", 1, 100));

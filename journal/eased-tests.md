@@ -72,6 +72,29 @@ This is a model-run second reading of each change to an existing test or script 
 | The recorded incidents, new since then, first wanted the scaling signal within 20% of the load, and [failed](alerts.md#wrong-guesses) | **Eased, and restored in part.** Moving by under 10% would pass any wrong constant. It must again stay above 80% of the load, and be within 20% once the faults are over. During them it is 37% too high, and the manual says that it can be. |
 | The drills' devices keep a standby connection | They follow the client. No limit changed. So drills with three or more gateways no longer show callers that have no standby, and nor does `load-silent-gateway-holds-devices`. |
 
+## Tests that changed in 0.5.2
+
+This is a model-run second reading of the changes since b8cabaf6, by a model that wrote none of them. It judged from the diffs, and ran only the tests that it changed. Those not listed follow a renamed method or a new format, or only add cases.
+
+| Change | Verdict |
+|---|---|
+| `AmplificationTest`'s seed 11 was an expected failure, and then had to finish only 88% | **Too loose for a cure.** It must now meet the goal of 90%, and does. Seed 1 remains a known issue. |
+| `StockTest`'s expected failure has 400 resenders, not 100 | The bug is the same, and was not fixed: with other timing it takes more of them. The case of 100 was **dropped, and is back** as a test that must pass. |
+| `FeedSimulationTest` accepts a needless 400 if the merchant of the cursor's latest event has moved | The contract allows it, since that cursor has seen log entries that are lost. But the excuse held for the rest of a run. It now **ends once the reader has reached the end** after a loss. Of seeds 1 to 9, none needs more. Seed 7 [found a bug](feed.md#lost-history). |
+| That simulation ends each millisecond before it copies a shard | **It hid a bug,** which the manual called a limit. It is now an expected failure. |
+| `DismissalTest` matches answers by id | As strict. Each request still needs its own status, and HTTP/2 promises no order. |
+| The tiers' `Shard` ticks when its state asks | As a real leader does. It still ticks each second. |
+| `ModelAgreementTest` keeps the model in the converted groups' format | As strict: the same comparisons. Other tests hold the model to the newest format. |
+| The drills' devices on shared sockets hear the fleet's verdict | They follow the client, at a gateway's pace, and no limit changed. But a few sockets stand for all their standbys, so these drills show nothing of what standbys cost. |
+| The topology `connected` has 270 gateways, not 180 | No test's limit. Each device now has two connections. It no longer claims that two thirds of the gateways can hold them all. |
+| `CheckoutCostTest` allows 2,700 bytes to search, not 2,400 | Stricter in sum: applying has 2,200, not 3,400, since reading a checkout has moved to the leader. |
+| `DistantRestoreTest` and `ShippingTest` follow a restore in two steps | As strict. The first has no sealed history to fetch, and the second makes both steps. |
+| `ShopLimitsTest` waits for a cut's checkpoints (74259c41) | Stricter. The entry is still applied before the wait, and a checkpoint that fails now fails the test. |
+| `SpareSegmentTest` accepts old records after the last frame | Only with frames of version 2. The old case stays, and a torn frame over old records is new. |
+| The checker counts three calls to the store for a funding, and allows `offer_expired` from 0.5 s before its time | Both concern only new requests. |
+| 72 scripts of fixed bugs are deleted | As [the rule](../harness/finds/README.md) allows: each named a test in CI. Nobody ran those tests against the old bugs again, and real nginx and HAProxy are now used less. |
+| Feed readers who catch up raise the checkouts' p99 from 30 ms to 80 | A limit, with no test. They shared full cores with the nodes, no checkout was lost, and an operator can be given a limit. The cause was not traced. |
+
 ## Where the documents disagreed
 
 | Topic | Settled |

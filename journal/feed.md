@@ -36,6 +36,13 @@ In their place a cursor has the checksum of the last log entry that it saw, whic
 A witness whose slot has moved says nothing about the rest of its group, so that case gets 400 too. Of 258 refusals in 24 seeds, 3 were such false ones, while 214 times a reader had lost nothing.
 Two log entries can share a millisecond, and blocks do not say which was later. A rollback between them can go untold. Restores cut between milliseconds.
 
+Two bugs are **open**, and `FeedTest` shows each beside a control:
+
+- **That untold rollback.** It is no limit: a cursor could carry a sum of all the events of its latest millisecond. A clock that is behind makes that millisecond last longer.
+- **Skipped sales.** Seed 7 of `FeedSimulationTest` fails, while CI runs only seeds 1 to 3. After a loss, a strand goes back to the latest event of the group on which it was read. If the loss has undone a move, the slot is on another group again, whose time may be earlier.
+  That group posts behind the cursor until its clock, or a ledger's command, brings its time forward. So it takes a clock that is behind by more than the outage lasted.
+  No fix was tried. Sending strands that come back to time 0 would repeat their slots' whole history. Raising every group's time to the cut would mend restores, but not lost history.
+
 ## What the tests found
 
 - `more` was false while another strand had events of the present millisecond: 4 seeds of 24. They came with the next poll.

@@ -14,6 +14,7 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Seal;
@@ -25,7 +26,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import dev.tallowpay.store.api.Placement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,7 +145,8 @@ class FeedTest extends Shop {
 
         copy.run();
         shard.elect();
-        assertThat(shard.eventsOf(sellers.getFirst(), 0).orElseThrow().getEventsList()).isEmpty();
+        assertThat(shard.eventsOf(sellers.getFirst(), 0).orElseThrow().getEventsList())
+                .isEmpty();
         return world.ask(reader.request());
     }
 

@@ -12,7 +12,11 @@ import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Reply;
 import org.junit.jupiter.api.Test;
 
 /** There are five tickets and five rooms at 500 each, and rooms are held. An order has two, a fee of 100, and 20 s to be funded. */
@@ -134,9 +138,32 @@ class CardOrdersTest extends Shop {
         assertThat(world.ask(Calls.fund(bank, "another", order)).hasFunded()).isTrue();
     }
 
+    /** As when a card processor wakes. Such a burst is organic, and must only not be multiplied. */
+    @Test
+    void aBurstOfFundingsMakesThreeCallsOfTheStoreForEach() {
+        List<String> orders = IntStream.range(0, 300)
+                .mapToObj(i -> byCard(Calls.checkout("shopper:c" + i, "k", merchant, "tea", 1, 100)))
+                .toList();
+        settle();
+        List<Call> calls = new ArrayList<>();
+        List<Reply> replies = new ArrayList<>();
+        world.onServed = (call, _) -> calls.add(call);
+        world.network.delay = Duration.ofMillis(30);
+
+        orders.forEach(order -> world.sendAndAwaitCredit(0, Calls.fund(bank, order, order), World.BUDGET, replies::add));
+        world.time.pass(World.BUDGET);
+
+        assertThat(replies).hasSize(300).allMatch(reply -> World.answer(reply).hasFunded());
+        assertThat(calls.stream().filter(call -> call.context().flow().live()).count()).isEqualTo(3 * 300);
+        assertThat(calls.size()).as("with settlement and polls").isLessThan(3 * 300 * 6 / 5);
+    }
+
     private String order(String sku) {
-        Request.Builder checkout = Calls.offered(
-                Calls.checkout(shopper, "k", merchant, sku, 2, 1_000), operator, 100, world.nowMs() + 20_000);
+        return byCard(Calls.checkout(shopper, "k", merchant, sku, 2, 1_000));
+    }
+
+    private String byCard(Request.Builder plain) {
+        Request.Builder checkout = Calls.offered(plain, operator, 100, world.nowMs() + 20_000);
         checkout.getOfferedCheckoutBuilder().getTermsBuilder().setCard(true);
         return place(checkout);
     }

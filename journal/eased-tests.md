@@ -92,6 +92,7 @@ This is a model-run second reading of the changes since b8cabaf6, by a model tha
 | `ShopLimitsTest` waits for a cut's checkpoints (74259c41) | Stricter. The entry is still applied before the wait, and a checkpoint that fails now fails the test. |
 | `SpareSegmentTest` accepts old records after the last frame | Only with frames of version 2. The old case stays, and a torn frame over old records is new. |
 | The checker counts three calls to the store for a funding, and allows `offer_expired` from 0.5 s before its time | Both concern only new requests. |
+| The mock card processor of `marketplace` [no longer answers all at once](offers.md#the-drill), after 1.90x at the store, and the rates were cut | **Eased, and the burst is back as a test in simulation.** In `CardOrdersTest`, 300 fundings at once make exactly 900 live calls, and under 1,080 with settlement. So the likely cause is the checker, which dates all three calls at their request. **Open:** the checker still does, the 1.90x was not traced, and the whole scenario has not passed. One of its windows had 1.207x. A funding whose order has not settled makes up to three more writes, which no test counts. |
 | 72 scripts of fixed bugs are deleted | As [the rule](../harness/finds/README.md) allows: each named a test in CI. Nobody ran those tests against the old bugs again, and real nginx and HAProxy are now used less. |
 | Feed readers who catch up raise the checkouts' p99 from 30 ms to 80 | A limit, with no test. They shared full cores with the nodes, no checkout was lost, and an operator can be given a limit. The cause was not traced. |
 

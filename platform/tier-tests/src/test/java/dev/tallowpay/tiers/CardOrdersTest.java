@@ -7,6 +7,8 @@ import dev.tallowpay.domain.OrderIds;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
@@ -15,8 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import dev.tallowpay.rpc.Call;
-import dev.tallowpay.rpc.Reply;
 import org.junit.jupiter.api.Test;
 
 /** There are five tickets and five rooms at 500 each, and rooms are held. An order has two, a fee of 100, and 20 s to be funded. */
@@ -150,11 +150,13 @@ class CardOrdersTest extends Shop {
         world.onServed = (call, _) -> calls.add(call);
         world.network.delay = Duration.ofMillis(30);
 
-        orders.forEach(order -> world.sendAndAwaitCredit(0, Calls.fund(bank, order, order), World.BUDGET, replies::add));
+        orders.forEach(
+                order -> world.sendAndAwaitCredit(0, Calls.fund(bank, order, order), World.BUDGET, replies::add));
         world.time.pass(World.BUDGET);
 
         assertThat(replies).hasSize(300).allMatch(reply -> World.answer(reply).hasFunded());
-        assertThat(calls.stream().filter(call -> call.context().flow().live()).count()).isEqualTo(3 * 300);
+        assertThat(calls.stream().filter(call -> call.context().flow().live()).count())
+                .isEqualTo(3 * 300);
         assertThat(calls.size()).as("with settlement and polls").isLessThan(3 * 300 * 6 / 5);
     }
 

@@ -50,7 +50,11 @@ Single changes are read from one profile before and one after. The leader's pars
 
 A restart applies 192 MiB of commands again in 3.4 s, as it did 128 MiB (`bench/state replay`, side by side, once). That is 857,000 checkouts for 706,000, so the limit of a flush was raised.
 
-In a drill on two groups, all six stores lost power at 6,000 requests a second, once one group's log had begun to write over retired files. No write was lost or doubled.
+**The gain in a whole cluster was not measured side by side.** Three alternating pairs on 32 cores, 09d40aab against 41e0a65c, were void: five runs passed their limit of 100 s, and in the sixth the host stole 9 cores.
+One separate run at 380,000 a second gave the store 26 CPU-µs: applying 8.0, the loops 6.4, seals 6.0 and flushes 2.2. [Before](where-the-time-goes.md), it took 33 at 330,000. The goal of 14 is missed.
+Nine stores on five cores spent 0.14 µs on the log's spare files, and 0.39 before (one run each).
+
+Two drills cut the power of all six stores at 6,000 requests a second, the second after both groups had begun to retire their logs' files. Neither lost or doubled a write. The first failed on three replayed refunds whose answers differed. After 18b05003, which finds a refund's credit behind a later refund, the second passed.
 
 ## What lost, or was left
 

@@ -1,0 +1,167 @@
+package dev.tallowpay.gateway.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.domain.RevocationCopy;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.api.Stages.Stage;
+import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
+import dev.tallowpay.gateway.callers.Sampler;
+import dev.tallowpay.gateway.http.Header;
+import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.gateway.http.Outbound;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Reply;
+import io.netty.util.AsciiString;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request on its way back: it keeps what its answer will need, words the verdict, and sends that. */
+final class Exchange implements Consumer<Verdict>, Runnable {
+    final @Nullable Route route;
+    final Effect effect;
+    final @Nullable AsciiString origin;
+    final Consumer<Outbound> respond;
+    final long startedAt;
+    private final Parts parts;
+
+    @Nullable
+    String requestId;
+
+    /** Kept only if the answer names it. */
+    String caller = "";
+
+    OfferBodies.@Nullable Draft draft;
+    Crowds.@Nullable Crowd crowd;
+    Sampler.@Nullable Sample sample;
+
+    @Nullable
+    Valid token;
+
+    boolean stale;
+    boolean tellsClock;
+    private @Nullable Verdict heard;
+    private @Nullable Outbound worded;
+
+    Exchange(Parts parts, Inbound request, @Nullable Route route, Consumer<Outbound> respond) {
+        this.parts = parts;
+        this.startedAt = parts.clock().nanos();
+        this.effect = Effect.of(request, route);
+        this.origin = parts.cors().listedOrigin(request);
+        this.route = route;
+        this.respond = respond;
+    }
+
+    @Override
+    public void accept(Verdict verdict) {
+        heard = verdict;
+        parts.stages().add(Stage.WORDING, this);
+    }
+
+    @Override
+    public void run() {
+        if (worded == null) {
+            take(requireNonNull(heard));
+        } else {
+            end(worded);
+        }
+    }
+
+    private void take(Verdict verdict) {
+        parts.edge().triage().heard(verdict);
+        if (!stale) {
+            parts.crowds().ended(requireNonNull(route).flow, crowd, verdict);
+        }
+        worded = word(verdict);
+        parts.stages().add(Stage.ANSWER, this);
+    }
+
+    /** A write that came in time is told its own result, however late. Only a removal's has more than that. */
+    Outbound word(Verdict verdict) {
+        boolean showsAccount = !effect.writes() || route == Route.REMOVE_FROM_CART;
+        Problem ended = showsAccount && verdict.reply() instanceof Reply.Answer ? endOfToken() : null;
+        if (ended != null) {
+            return parts.answers().withheld(ended, effect);
+        }
+        return draft == null
+                ? parts.answers().to(verdict, caller, effect)
+                : parts.offers().answer(draft, verdict);
+    }
+
+    /** Null if it is still good. */
+    private @Nullable Problem endOfToken() {
+        Valid valid = requireNonNull(token);
+        if (parts.revocations().isRevoked(valid.subject(), valid.issuedAtS())) {
+            return Problem.INVALID_TOKEN;
+        }
+        return tokenLifeMillis() <= 0 ? Problem.EXPIRED_TOKEN : null;
+    }
+
+    /** Or the end of the longest wait, if that is sooner. */
+    Deadline tokenEnds() {
+        long millis = Math.min(tokenLifeMillis(), Api.MAX_BUDGET.toMillis());
+        return new Deadline(parts.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+
+    private long tokenLifeMillis() {
+        return requireNonNull(token).expiresAtMillis() - System.currentTimeMillis();
+    }
+
+    /** A revocation ends the wait as if the caller had given it up, and {@link #word} then refuses. */
+    RevocationCopy.Watch watchToken(Attempt attempt) {
+        Valid valid = requireNonNull(token);
+        return parts.revocations().watch(valid.subject(), valid.issuedAtS(), attempt.cancellation()::endInput);
+    }
+
+    /** The wait is no latency, so the request is timed up to its first page. */
+    void awaitEvents(Attempt attempt, Verdict first, Deadline until) {
+        long tookNanos = parts.clock().nanos() - startedAt;
+        parts.edge().triage().heard(first);
+        if (sample != null) {
+            sample.answered(first.reply() instanceof Reply.Answer ? 200 : 503, tookNanos);
+        }
+        RevocationCopy.Watch watch = watchToken(attempt);
+        parts.edge().awaitEvents(attempt, first, until, last -> {
+            watch.end();
+            Outbound answer = word(last);
+            parts.metrics().answered(route, answer.status(), tookNanos);
+            send(answer);
+        });
+    }
+
+    void end(Outbound answer) {
+        long tookNanos = parts.clock().nanos() - startedAt;
+        parts.metrics().answered(route, answer.status(), tookNanos);
+        if (sample != null) {
+            sample.answered(answer.status(), tookNanos);
+        }
+        send(answer);
+    }
+
+    /** For the feed, whose waits are no latency. */
+    void endUntimed(Outbound answer) {
+        parts.metrics().count(route, answer.status());
+        if (sample != null) {
+            sample.answered(answer.status(), 0);
+        }
+        send(answer);
+    }
+
+    /** It is no attempt, so it does not count for its route. */
+    void preflight() {
+        Outbound answer = Cors.preflight();
+        parts.metrics().count(null, answer.status());
+        send(answer);
+    }
+
+    private void send(Outbound answer) {
+        parts.cors().share(answer, origin);
+        if (tellsClock) {
+            answer.with(Header.NOW_MS, Long.toString(System.currentTimeMillis()));
+        }
+        respond.accept(answer.with(
+                Header.REQUEST_ID, requestId != null ? requestId : AttemptHeaders.newRequestId(parts.random())));
+    }
+}

@@ -56,7 +56,7 @@ The smaller edits were not timed apart, and together they are within the differe
 |---|--:|--:|
 | A bit for each bucket of the refused keys, so that most requests never read the table | 3.2% | 0.8% |
 | Three readings of the gateway's clock fewer | 4.0% | 1.5% |
-| HMAC from two saved digests: 359 ns for 559 in a loop. The load generator uses it too | 4.3% | 2.2% |
+| HMAC from two saved digests: 359 ns for 559 in a loop. **Taken out again:** its two copies of a digest took the gateway past `GatewayBytesTest`'s limit, and it was cryptography of our own for 0.2 µs | 4.3% | 2.2% |
 | A basket's names are all hashed before any price is read | 11% | 6% |
 | Names compared as two words; a trace's digits by words; only the headers that are set; a receipt copied where it lies | 5% | Not profiled |
 

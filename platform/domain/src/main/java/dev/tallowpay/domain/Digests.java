@@ -6,7 +6,7 @@ import java.security.NoSuchAlgorithmException;
 
 /** SHA-256, without looking the algorithm up for every request. */
 public final class Digests {
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digests::newSha256);
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digests::create);
 
     private Digests() {}
 
@@ -33,7 +33,7 @@ public final class Digests {
         return SHA_256.get().digest(input);
     }
 
-    public static MessageDigest newSha256() {
+    private static MessageDigest create() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

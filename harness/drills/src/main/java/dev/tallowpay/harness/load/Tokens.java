@@ -2,11 +2,12 @@ package dev.tallowpay.harness.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.tallowpay.gateway.auth.TokenSigner;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Ascii;
+import dev.tallowpay.overload.Hmac;
 import java.time.Duration;
 import java.time.Instant;
+import javax.crypto.Mac;
 
 /** Signs each caller's token afresh, straight into its request: among millions of devices, few ask twice. */
 final class Tokens {
@@ -16,10 +17,10 @@ final class Tokens {
     private final String expiry =
             "\",\"exp\":" + Instant.now().plus(Duration.ofDays(7)).getEpochSecond() + "}";
     private final Ascii claims = new Ascii();
-    private final TokenSigner signer;
+    private final Mac mac;
 
     Tokens(byte[] key) {
-        signer = new TokenSigner(key);
+        mac = Hmac.sha256(key);
     }
 
     void write(int caller, Ascii out) {
@@ -30,7 +31,8 @@ final class Tokens {
                 .add(expiry);
         int from = out.length();
         out.add(start).base64(claims.array(), claims.length());
-        byte[] signature = signer.sign(out.array(), from, out.length());
+        mac.update(out.array(), from, out.length() - from);
+        byte[] signature = mac.doFinal();
         out.add('.').base64(signature, signature.length);
     }
 }

@@ -11,14 +11,10 @@ final class Hs256 {
     private Hs256() {}
 
     static Mac mac(byte[] key) {
-        requireLongEnough(key);
-        return Hmac.sha256(key);
-    }
-
-    static void requireLongEnough(byte[] key) {
         if (key.length < MIN_KEY_BYTES) {
             throw new IllegalArgumentException(
                     "the token key has " + key.length + " bytes and needs at least " + MIN_KEY_BYTES);
         }
+        return Hmac.sha256(key);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ public final class OfferSeals {
 
     private final Supplier<List<TokenKeys.Key>> accepted;
     private List<TokenKeys.Key> keys = List.of();
-    private List<TokenSigner> signers = List.of();
+    private List<Mac> signers = List.of();
 
     /**
      * An offer's content.
@@ -39,7 +40,7 @@ public final class OfferSeals {
     public String seal(byte[] content) {
         byte[] spelled = ENCODER.encode(content);
         return new String(spelled, US_ASCII) + "."
-                + ENCODER.encodeToString(signers().getFirst().sign(spelled, 0, spelled.length));
+                + ENCODER.encodeToString(signers().getFirst().doFinal(spelled));
     }
 
     /** Null if the text does not have an offer's form. */
@@ -59,8 +60,9 @@ public final class OfferSeals {
     /** Both parts count as they are spelled, which leaves an offer only one spelling. */
     private boolean isSigned(byte[] text, int dot) {
         byte[] signature = Arrays.copyOfRange(text, dot + 1, text.length);
-        for (TokenSigner signer : signers()) {
-            if (MessageDigest.isEqual(ENCODER.encode(signer.sign(text, 0, dot)), signature)) {
+        for (Mac signer : signers()) {
+            signer.update(text, 0, dot);
+            if (MessageDigest.isEqual(ENCODER.encode(signer.doFinal()), signature)) {
                 return true;
             }
         }
@@ -68,12 +70,12 @@ public final class OfferSeals {
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.
-    private List<TokenSigner> signers() {
+    private List<Mac> signers() {
         List<TokenKeys.Key> current = accepted.get();
         if (current != keys) {
             keys = current;
             signers = current.stream()
-                    .map(key -> new TokenSigner(new TokenSigner(key.secret()).sign(PURPOSE, 0, PURPOSE.length)))
+                    .map(key -> Hs256.mac(Hs256.mac(key.secret()).doFinal(PURPOSE)))
                     .toList();
         }
         return signers;

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,7 @@ public final class TokenVerifier {
 
     private final Supplier<List<TokenKeys.Key>> accepted;
     private List<TokenKeys.Key> keys = List.of();
-    private List<TokenSigner> signers = List.of();
+    private List<Mac> macs = List.of();
 
     /** Issuers use one header for all their tokens, so the last good one rarely needs parsing again. */
     private byte[] goodHeader = TokenMint.HEADER.getBytes(US_ASCII);
@@ -123,9 +124,11 @@ public final class TokenVerifier {
 
     private TokenKeys.@Nullable Key signer(byte[] text, int start, int claimsEnd) {
         followRotation();
-        for (int at = 0; at < signers.size(); at++) {
+        for (int at = 0; at < macs.size(); at++) {
+            Mac mac = macs.get(at);
+            mac.update(text, start, claimsEnd - start);
             // Comparing the encoded form leaves a signature only one spelling.
-            if (isSignature(ENCODER.encode(signers.get(at).sign(text, start, claimsEnd)), text, claimsEnd + 1)) {
+            if (isSignature(ENCODER.encode(mac.doFinal()), text, claimsEnd + 1)) {
                 return keys.get(at);
             }
         }
@@ -147,7 +150,7 @@ public final class TokenVerifier {
         List<TokenKeys.Key> current = accepted.get();
         if (current != keys) {
             keys = current;
-            signers = current.stream().map(key -> new TokenSigner(key.secret())).toList();
+            macs = current.stream().map(key -> Hs256.mac(key.secret())).toList();
         }
     }
 

@@ -65,6 +65,13 @@ The stall's 2.4 million checkouts must be served within 30 s, which takes a spar
 
 **Wrong guess:** that the store's `retry_budget` refusals cut the gateways' limits. Only reported queueing does.
 
+### A third sale with deadlines of 2 s, unchecked
+
+It had every fix above, on the release's nearly final code, and 24 and 8 chosen machines (median steal 0.5 cores, worst 3.6). **It has no verdict:** we gave the machines up after copying their histories had failed, by a mistake in our script.
+The senders' own counts show that it would have failed. From 24 s to 34 s every request was good at its first attempt, but only about 94% of the stall's checkouts finished.
+
+So second chances showed no gain here. Booked retries were served at 77,000 to 92,000 a second, and at 57,000 in one spell in which the merchant's shard refused calls. The book was also full before the stall ended, which lost 0.8%.
+
 ### 1,000 nodes
 
 All five promises held, for the first time. The median is 32 ms at a round trip of 4. The machine that lost 3.2 cores had a round trip of 14 ms and pauses of 67, and a tenth of its gateways' answers took over 100 ms; so did an eighth of one shard's.

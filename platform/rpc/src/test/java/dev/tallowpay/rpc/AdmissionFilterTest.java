@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.sim.VirtualLoop;
 import dev.tallowpay.rpc.sim.VirtualTime;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -53,6 +54,7 @@ class AdmissionFilterTest {
             CallContext context = CallContext.of(Flow.PAYMENT, Deadline.after(Duration.ofSeconds(2), loop), Trace.NONE)
                     .withRefuseBy(CallContext.refuseByFor(
                             loop.nanos() - Duration.ofMillis(60).toNanos()));
+            context.feedback().allow(RetryBudget.MAX_SHARE);
             filter.call(new Call(i % 3 == 0 ? context.asRetry() : context, 0, new byte[0]), replies::add);
             time.pass(Duration.ofMillis(1));
         }

@@ -114,8 +114,13 @@ final class FeedRound {
         tracks.put(page.getTrack());
         if (page.getMovedCount() > 0) {
             exchange.routing().learn(page.getWhereabouts());
-            moved.add(
-                    new Moved(Strand.parse(page.getMovedList()), page.getTrack().getLatestMs()));
+            // The next group cannot tell if this one loses the time that was read beyond the latest event.
+            long latestMs = page.getTrack().getLatestMs();
+            moved.add(new Moved(
+                    Strand.parse(page.getMovedList()).stream()
+                            .map(strand -> strand.noFurtherThan(latestMs + 1))
+                            .toList(),
+                    latestMs));
         }
     }
 

@@ -2,12 +2,14 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.FeedTracks;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Strand;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Events;
@@ -149,7 +151,8 @@ final class FeedSimulation implements AutoCloseable {
         }
         Response response = World.answer(answer);
         if (response.getRejection().getReason() == Rejection.Reason.UNKNOWN_CURSOR) {
-            assertThat(misled.remove(reader) || (inDoubt.contains(reader) && witnessHasMoved(reader)))
+            assertThat(misled.remove(reader)
+                            || (inDoubt.contains(reader) && (witnessHasMoved(reader) || slotIsElsewhere(reader))))
                     .as("a refused cursor has lost an event")
                     .isTrue();
             reader.beginAgain();
@@ -181,6 +184,14 @@ final class FeedSimulation implements AutoCloseable {
         return reader.request().getReadFeed().getAfter().getTracksList().stream()
                 .anyMatch(track ->
                         everMoved.contains("merchant:" + track.getWitness().getMerchant()));
+    }
+
+    /** Its group then cannot tell how far back that slot must be read again. */
+    private boolean slotIsElsewhere(FeedReader reader) {
+        return reader.request().getReadFeed().getAfter().getTracksList().stream()
+                .anyMatch(track -> everMoved.stream()
+                        .anyMatch(merchant -> world.holderOf(merchant) != track.getGroup()
+                                && Strand.slotsOf(FeedTracks.strandsOf(track)).get(Placement.slotOf(merchant))));
     }
 
     private void readToTheEnd(FeedReader reader) {

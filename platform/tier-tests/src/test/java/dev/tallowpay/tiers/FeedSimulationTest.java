@@ -34,6 +34,11 @@ class FeedSimulationTest {
     }
 
     @Test
+    void noEventIsSkippedAfterALossThatUndoesAMove() throws IOException {
+        readersGetEveryEventInOrderOrAreToldOfALoss(7);
+    }
+
+    @Test
     void itFindsACursorThatIsNotChecked() {
         assertThatThrownBy(() -> run(query -> {
                     query.getTrackBuilder().clearSeen();

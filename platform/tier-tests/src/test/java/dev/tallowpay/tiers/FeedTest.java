@@ -152,21 +152,36 @@ class FeedTest extends Shop {
 
     @Test
     void aSaleAfterALossComesThoughItsClockIsBehind(@TempDir Path dir) throws IOException {
-        assertThat(sellersSeenAfterALoss(false, dir)).contains(merchant);
+        sellAfterALoss(false, dir);
+
+        readToTheEnd();
+        assertThat(reader.seen).map(FeedReader.Seen::merchant).contains(merchant);
+    }
+
+    @Test
+    void ifTheLossHasUndoneAMoveTheCursorIsRefused(@TempDir Path dir) throws IOException {
+        sellAfterALoss(true, dir);
+
+        assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
     }
 
     /** Expected to fail: see "Lost history" in journal/feed.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test
-    void butNotIfTheLossHasUndoneAMove(@TempDir Path dir) throws IOException {
-        assertThat(sellersSeenAfterALoss(true, dir))
+    void butNotOnceThatMoveHasBeenMadeAgain(@TempDir Path dir) throws IOException {
+        sellAfterALoss(true, dir);
+        moveTheMerchantTo(0);
+
+        readToTheEnd();
+        assertThat(reader.seen)
+                .map(FeedReader.Seen::merchant)
                 .as("this known issue seems cured")
                 .hasSize(1)
                 .doesNotContain(merchant);
     }
 
     /** Another merchant sells before the loss, and ours after it, at an earlier time. */
-    private List<String> sellersSeenAfterALoss(boolean moves, Path dir) throws IOException {
+    private void sellAfterALoss(boolean moves, Path dir) throws IOException {
         String other = world.subjectOn(0, "merchant:o");
         world.ask(Calls.setPrice(other, "p", "tea", 100));
         Shard slow = world.shards.get(1);
@@ -195,8 +210,6 @@ class FeedTest extends Shop {
         place(Calls.checkout(world.subjectOn(1, "shopper:near"), "after", merchant, "tea", 1, 100));
         slow.clockAheadMs = 0;
         settle();
-        readToTheEnd();
-        return reader.seen.stream().map(FeedReader.Seen::merchant).toList();
     }
 
     @Test

@@ -83,7 +83,7 @@ public final class FeedPages {
         FeedTrack track = query.getTrack();
         List<Strand> strands = strandsOf(track);
         if (!check.isInTheLog(track.getSeen())) {
-            if (!check.hasAllThatWasDelivered(track)) {
+            if (!check.holdsAll(Strand.slotsOf(strands)) || !check.hasAllThatWasDelivered(track)) {
                 return Answers.rejected(Rejection.Reason.UNKNOWN_CURSOR);
             }
             strands = strands.stream()

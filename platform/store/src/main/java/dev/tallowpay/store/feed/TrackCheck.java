@@ -1,6 +1,7 @@
 package dev.tallowpay.store.feed;
 
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.FeedTrack;
 import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
@@ -8,6 +9,7 @@ import dev.tallowpay.store.api.v4.LogStamp;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.commands.Parts;
 import dev.tallowpay.store.requests.Parties;
+import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.function.LongFunction;
 
@@ -33,6 +35,12 @@ record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<Optional
         return witness.toBuilder()
                 .setArrivedBefore(parts.holdings.arrivedBefore(Names.slotOf(Names.merchant(witness.getMerchant()))))
                 .build();
+    }
+
+    /** If a loss has undone a slot's move, this group's events say nothing of the time at which that slot goes on. */
+    boolean holdsAll(BitSet slots) {
+        Placement placement = parts.holdings.placement();
+        return slots.stream().allMatch(slot -> placement.shardOfSlot(slot) == parts.holdings.number());
     }
 
     /** A witness that has left, or has been brought here again, says nothing of what was lost here. */

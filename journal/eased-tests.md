@@ -80,7 +80,7 @@ This is a model-run second reading of the changes since b8cabaf6, by a model tha
 |---|---|
 | `AmplificationTest`'s seed 11 was an expected failure, and then had to finish only 88% | **Too loose for a cure.** It must now meet the goal of 90%, and does. Seed 1 remains a known issue. |
 | `StockTest`'s expected failure has 400 resenders, not 100 | The bug is the same, and was not fixed: with other timing it takes more of them. The case of 100 was **dropped, and is back** as a test that must pass. |
-| `FeedSimulationTest` accepts a needless 400 if the merchant of the cursor's latest event has moved | The contract allows it, since that cursor has seen log entries that are lost. But the excuse held for the rest of a run. It now **ends once the reader has reached the end** after a loss. Of seeds 1 to 9, none needs more. Seed 7 [found a bug](feed.md#lost-history). |
+| `FeedSimulationTest` accepts a needless 400 if the merchant of the cursor's latest event has moved | The contract allows it, since that cursor has seen log entries that are lost. But the excuse held for the rest of a run. It now **ends once the reader has reached the end** after a loss. Seed 7 [found a bug](feed.md#lost-history). With its fix the excuse was **widened**, by the same reader, to a slot that is no longer on its track's group. |
 | That simulation ends each millisecond before it copies a shard | **It hid a bug,** which the manual called a limit. It is now an expected failure. |
 | `DismissalTest` matches answers by id | As strict. Each request still needs its own status, and HTTP/2 promises no order. |
 | The tiers' `Shard` ticks when its state asks | As a real leader does. It still ticks each second. |

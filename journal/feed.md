@@ -39,9 +39,13 @@ Two log entries can share a millisecond, and blocks do not say which was later. 
 Two bugs are **open**, and `FeedTest` shows each beside a control:
 
 - **That untold rollback.** It is no limit: a cursor could carry a sum of all the events of its latest millisecond. A clock that is behind makes that millisecond last longer.
-- **Skipped sales.** Seed 7 of `FeedSimulationTest` fails, while CI runs only seeds 1 to 3. After a loss, a strand goes back to the latest event of the group on which it was read. If the loss has undone a move, the slot is on another group again, whose time may be earlier.
-  That group posts behind the cursor until its clock, or a ledger's command, brings its time forward. So it takes a clock that is behind by more than the outage lasted.
-  No fix was tried. Sending strands that come back to time 0 would repeat their slots' whole history. Raising every group's time to the cut would mend restores, but not lost history.
+- **Skipped sales.** After a loss, a strand goes back to the latest event of the group on which it was read. If the loss has undone a move, the slot is on another group again, whose time may be earlier.
+  That group posts behind the cursor until its clock, or a ledger's command, brings its time forward. So it takes a clock that is behind by more than the outage lasted. Two changes have narrowed it:
+  1. A group that lacks the cursor's entry, and one of its slots, answers 400. That cured the first test, but not seed 7 of `FeedSimulationTest`, which had found the bug.
+  2. There the strand had just been dealt to a track with no stamp, so nobody took it back. A strand that changes tracks now goes back to just after the latest event. Seed 7 passes, and CI runs it.
+
+  Left are a move that is made again before the cursor returns, which has the test, and, by reading, a track that has inherited the latest time of several groups.
+  Sending such strands back to time 0 would give a reader orders from before its `since`. Raising every group's time to the cut would mend restores, but not lost history.
 
 ## What the tests found
 

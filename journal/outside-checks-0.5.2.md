@@ -34,6 +34,28 @@ While the gateways were still of b8cabaf6, `token --scope read` was refused with
 
 In the first three runs the second load's record was spoilt by the test's own code, so **its checker judged none of them.** It first shared a file with the other record, and then dropped rows. The checker now requires every attempt to be in the record.
 
+## Later runs
+
+The second load's record was whole in these, and its checker caught all 17 planted errors on the first. They found no loss and no wrong answer.
+
+| Commit | What | Result |
+|---|---|---|
+| 580f59fa | Leaders and a ledger killed, an emptied replica, a cut, a paused leader, and a growth with kills, a pause and a cut | Both checkers held, with 4,645 writes of the marketplace, 898 card orders and 30,345 events read from the feed. See the first note below. |
+| b8cabaf6 to 4f76ed59 | An upgrade of two shards under both loads, with leaders killed before and after the rise; an emptied replica, a paused leader, and a growth with kills, a pause and a cut | Both checkers held, with 19,061 writes, 863 card orders and 72,443 events read from the feed. See the second note. The books balanced, and no replica was disputed. |
+| 4f76ed59 | That run's archive, and a backup from after the rise | Both restored with every compared event (30,017 and 19,650), key and revocation, and a whole feed. |
+| 580f59fa | The earlier upgrade's archive, and its backups from before and after the rise | All three restored with every compared event (32,442, 4,358 and 30,467). |
+| 4f76ed59 | The run with the longest ids and keys, again | All held, the replays of refunds too. |
+
+Before the rise, offers, revocations and the feed got 404 from old gateways and 503 from new ones. No revoked token was served later than 2 s after its 201.
+
+Three alarms were the test's own:
+
+- It did not read one operator's events, and so missed 32,963 of payouts. That was exactly their sum.
+- It read a stock of 140 for 142 while its own replay of a checkout of 2 units was under way. A replay reserves its units for a moment. The restored archive had 142.
+- It expected 401 after revocations whose keys had been closed without effect.
+
+Also not tested: the marketplace's checker on a shrinking under load or a killed gateway, and an upgrade from bc56b39e.
+
 ## Not tested
 
 S3, wrong clocks, power cuts, lost history with fundings or the feed, a restore that is interrupted, `offers: required`, identity providers, and the client libraries.

@@ -49,3 +49,9 @@ But a read that has begun goes on, and the next attempt finds its block. So `Arc
 
 A hold can so run out in the first 2 s in which an archive hangs, as it can during an election. To close that gap the leader would have to hold back expiry until it knows, which needs a new command.
 `ArchiveSilenceTest` has the four causes, and failed for each.
+
+## The wait of the last leader
+
+`HoldsWithoutArchiveTest` failed once in a full run: a capture after a cold start got 409. With the hold due 0.7 s earlier, it failed one run of four.
+A leader that cannot read the archive hands over, so the one that ends the wait may have known of it for only milliseconds, and it logged that as the group's wait. Holds that had fallen due under earlier leaders got no reprieve.
+The test shows it only if its jump in time shares an entry with the reprieve, which idle ledgers' rarer pulls have probably made likelier. The wait now counts from the replica's start (`KeptOutTest`).

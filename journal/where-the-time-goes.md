@@ -158,3 +158,20 @@ At 360,000 index merges took 3.6, and syncs stalled. On another machine, without
 3. **The disk.** A checkout writes 1.6 KB over three replicas. The target would take 1 GB/s, and syncs already stall at times near 0.7. We did not find why.
 4. **[Overload costs goodput](hyper-threads.md#overload).** Calls in flight lengthen the pauses again, and refusals take the gateways' CPU.
 5. **The generator** takes 11 µs a request, so its 8 cores would be 85% busy. It has not been the limit yet: at 380,000 they were 55% busy.
+
+## Capacity of 0.5.2
+
+`bench/threads --topology compact`, alternately, on commit 35fca67e. No history was checked.
+
+| Build | Held a second | CPU-µs | Store: apply; loop; seal | Gateway; pricing; ledger | Seconds stolen by the host |
+|---|--:|--:|--:|--:|--:|
+| 5835c905 | 235,782 | 63 | 14.9; 7.8 | 19.4; 7.0; 6.6 | 1,188 |
+| 0.5.2 | 247,819 | 59 | 8.9; 9.3; 6.3 | 15.8; 5.6; 5.5 | 546 |
+| 5835c905 | 320,096 | 56 | 12.9; 4.8 | 20.7; 5.6; 5.4 | 107 |
+| 0.5.2 | 290,113 | 50 | 7.3; 7.2; 5.2 | 12.9; 4.5; 4.6 | 1 |
+| 5835c905 | 352,889 | 54 | 13.7; 4.3 | 20.4; 5.3; 5.2 | 2 |
+| 0.5.2 | 306,762 | 49 | 7.1; 7.0; 7.2 | 12.8; 4.5; 4.4 | 4 |
+
+That is 0.91 times, with a tenth less CPU. **So the tail now sets the capacity, and not the sum of CPU:** the nodes used 15 of their 24 cores, and no thread was over 62% busy.
+In the last run, 373,000 a second were all good at a p99 of 72 ms. The p99 then stayed between 65 and 110 ms while the search fell to 141,000, and was 15 ms in the next trial. The first run did the same.
+Something that lasts for most of a minute slows the slowest requests at any rate. We did not look for it; merges and the disk are the first suspects.

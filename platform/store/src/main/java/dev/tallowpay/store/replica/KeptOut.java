@@ -32,14 +32,15 @@ final class KeptOut {
     private final Clock clock;
     private final Set<String> merchants = new LinkedHashSet<>();
     private final Set<String> notedThisSecond = new HashSet<>();
+    private final long startedAt;
     private long secondBegan;
     private boolean all;
-    private long allSince;
     private long notedAt;
 
     KeptOut(Clock clock) {
         this.clock = clock;
-        secondBegan = clock.nanos();
+        startedAt = clock.nanos();
+        secondBegan = startedAt;
     }
 
     void noteOwnerOf(byte[] refused) {
@@ -62,13 +63,13 @@ final class KeptOut {
         }
     }
 
-    /** The group takes no new key until it has read the archive. */
+    /**
+     * The group takes no new key until it has read the archive. This replica may have found that out only as its latest
+     * leader, so the wait counts from its start. Holds that fell due while the group served have expired already.
+     */
     void noteAll() {
         note();
-        if (!all) {
-            all = true;
-            allSince = notedAt;
-        }
+        all = true;
     }
 
     boolean isEmpty() {
@@ -83,7 +84,7 @@ final class KeptOut {
         }
         Reprieve.Builder reprieve = Reprieve.newBuilder().addAllMerchants(merchants);
         if (all) {
-            reprieve.setAllWaitedMs(Duration.ofNanos(clock.nanos() - allSince).toMillis());
+            reprieve.setAllWaitedMs(Duration.ofNanos(clock.nanos() - startedAt).toMillis());
         }
         merchants.clear();
         all = false;

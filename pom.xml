@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tallowpay</groupId>
   <artifactId>tallowpay</artifactId>
-  <version>0.5.2</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Tallowpay</name>
   <description>A checkout platform on which a short stall stays a short blip.</description>

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-overload</artifactId>
-      <version>0.5.2</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>com.netflix.concurrency-limits</groupId>

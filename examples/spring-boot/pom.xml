@@ -15,12 +15,12 @@
     <dependency>
       <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-overload-servlet</artifactId>
-      <version>0.5.2</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-overload-http</artifactId>
-      <version>0.5.2</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.springframework.boot</groupId>

@@ -74,7 +74,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: tallowpay}
       containers:
         - name: host
-          image: tallowpay:0.5.2
+          image: tallowpay:0.6.0
           args:
             - host
             - --dir=/var/lib/tallowpay/cluster

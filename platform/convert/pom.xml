@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallowpay</groupId>
     <artifactId>tallowpay</artifactId>
-    <version>0.5.2</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tallowpay-convert</artifactId>

@@ -25,7 +25,7 @@ final class GridDemand {
         reportsLeft = REPORTS;
     }
 
-    /** A release before 0.5.2 knows nothing of hubs. */
+    /** A release before 0.6.0 knows nothing of hubs. */
     void heardOldRelease() {
         oldReleaseUntil = loop.nanos() + OLD_RELEASE_NANOS;
     }

@@ -214,7 +214,7 @@ public final class FileLog implements Storage, AutoCloseable {
     }
 
     /**
-     * From now on it writes over retired files as they are, which halves a busy log's writes. Releases before 0.5.2 cannot
+     * From now on it writes over retired files as they are, which halves a busy log's writes. Releases before 0.6.0 cannot
      * read such a log.
      */
     public void reuseFiles() {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -52,13 +53,15 @@ class ArchivedSlotsTest {
     private final ClusterState.Builder view =
             ClusterState.newBuilder().setFoundingGroups(2).setNextGroup(2);
     private long nowMs = Duration.ofHours(500_000).toMillis();
-    private int callsUntilAFailure = -1;
+
+    /** A search fetches on several threads at once. */
+    private final AtomicInteger callsUntilAFailure = new AtomicInteger(-1);
 
     ArchivedSlotsTest(@TempDir Path dir) throws Exception {
         this.dir = dir;
         view.getIdentityBuilder().setCluster(1);
         root = Files.createDirectory(dir.resolve("archive"));
-        archive = new FailingStore(ArchiveLocation.of(root).open(), () -> --callsUntilAFailure == 0);
+        archive = new FailingStore(ArchiveLocation.of(root).open(), () -> callsUntilAFailure.decrementAndGet() == 0);
         source = new LoggedGroup(dir.resolve("source"), 1, () -> nowMs);
         lost = new LoggedGroup(dir.resolve("lost"), 0, () -> nowMs);
         target = new LoggedGroup(dir.resolve("target"), 0, () -> nowMs);
@@ -173,11 +176,11 @@ class ArchivedSlotsTest {
         move();
         ship(lost);
         ArchivedSlots search = strictly();
-        callsUntilAFailure = 0;
+        callsUntilAFailure.set(0);
         assertThat(search.latest()).hasSize(1);
 
-        for (int call = -callsUntilAFailure; call > 0; call--) {
-            callsUntilAFailure = call;
+        for (int call = -callsUntilAFailure.get(); call > 0; call--) {
+            callsUntilAFailure.set(call);
             assertThatThrownBy(search::latest).hasMessage("injected");
         }
     }

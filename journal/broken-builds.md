@@ -12,7 +12,7 @@ key that it has seen before on the way into the store, which has the same effect
 
 ## What was caught
 
-`tiny`, 500 checkouts/s with 1% replayed, first run of each. `BrokenBuildsTest` runs the same drills.
+`tiny`, 500 checkouts/s with 1% replayed, first run of each. `BrokenBuildsTest` and `BrokenMoneyTest` run the same drills.
 
 | Build | Fault | Promise broken | Measured |
 |---|---|---|---|

@@ -246,7 +246,7 @@ writes was wrong. The run failed on 52 late starts; those in its report were ret
 | One leader | 1.5 s | 0.1 s |
 | Every store node, and the page caches emptied | 2.9 s | 4.2 s; p99 was under 50 ms after 16 s |
 
-These shards are within what their [key filter](../docs/storage-format.md#memory) holds, and what the page cache can. Larger ones were not measured.
+These shards are within what their [key filter](../platform/store/README.md#memory) holds, and what the page cache can. Larger ones were not measured.
 
 ### A long run
 
@@ -263,7 +263,7 @@ Two drills of 30 minutes, each alone on one machine, with 512 MiB heaps. **Both 
 | p99 in ms | 13.5 | 29.4 | 18.3 | 13.8 | 13.8 | 13.8 |
 | The largest store node's memory in MiB | 377 | 407 | 421 | 426 | 438 | 446 |
 
-The store's memory is still rising at the end, as its [bounded caches](../docs/storage-format.md#memory) fill: by 7% in the second half of the first drill, and not at all, over its three nodes, in that of the second.
+The store's memory is still rising at the end, as its [bounded caches](../platform/store/README.md#memory) fill: by 7% in the second half of the first drill, and not at all, over its three nodes, in that of the second.
 The other tiers grew by under 1%. In the first drill a replica lost its disk at 17 minutes and was rebuilt from a snapshot. The second ends by killing the leader, with 11 million keys; goodput was back in 0.2 s.
 
 ### A hot merchant

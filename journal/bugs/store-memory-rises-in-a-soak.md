@@ -19,6 +19,6 @@ The soak was run again with `-XX:+AlwaysPreTouch` and `-XX:NativeMemoryTracking`
 
 The live heap after a full collection had no trend: 89, 89, 80, 88, 80, 79, 90, 89, 91 MB, every five minutes.
 
-**Fix.** None is needed: both are in [the budget](../../docs/storage-format.md#memory). No run has been long enough to reach either limit, so those two times are calculated.
+**Fix.** None is needed: both are in [the budget](../../platform/store/README.md#memory). No run has been long enough to reach either limit, so those two times are calculated.
 
 **Wrong guess.** A native leak in the scrub or the scans, which open RocksDB's readers again and again. Without the block cache, what lies outside the JVM stayed at 8 to 9 MiB.

@@ -54,7 +54,7 @@ def cli(*args, prefix=(), check=True, timeout=240):
 
 
 def group_of(subject, groups):
-    """The founding placement: docs/storage-format.md, Placement.slotOf."""
+    """The founding placement: platform/store/README.md, Placement.slotOf."""
     crc = 0xFFFFFFFF
     for byte in subject.encode():
         crc ^= byte

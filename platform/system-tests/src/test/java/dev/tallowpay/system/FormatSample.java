@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Makes the sample that {@link StoredFormatTest} opens: a zip of a small cluster's folder after a crash, its backup, its
- * archive, and the answers it gave. Run it once for each new format, as docs/storage-format.md says, and never again for a
- * released one.
+ * archive, and the answers it gave. Run it once for each new format, as platform/store/README.md says, and never
+ * again for a released one.
  */
 final class FormatSample {
     static final String EXCHANGES = "exchanges.json";

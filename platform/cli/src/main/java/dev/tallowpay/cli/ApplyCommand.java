@@ -1,9 +1,9 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
-import dev.tallowpay.cluster.TopologySource;
 import dev.tallowpay.cluster.change.Reshaping;
+import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.cluster.topology.TopologySource;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

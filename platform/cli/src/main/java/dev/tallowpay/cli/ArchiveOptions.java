@@ -1,8 +1,8 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.archive.ArchiveLocation;
-import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.cut.ArchiveCut;
+import dev.tallowpay.cluster.error.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

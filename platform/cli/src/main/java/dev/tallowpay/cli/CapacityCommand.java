@@ -2,8 +2,8 @@ package dev.tallowpay.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.harness.drill.Capacity;
 import dev.tallowpay.harness.drill.CapacityReport;
 import dev.tallowpay.harness.drill.Measurement;

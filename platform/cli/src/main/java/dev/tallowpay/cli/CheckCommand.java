@@ -1,6 +1,6 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Reports;
 import dev.tallowpay.harness.history.HistoryText;

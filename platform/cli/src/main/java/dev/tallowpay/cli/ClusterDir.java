@@ -1,13 +1,9 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Seeding;
-import dev.tallowpay.cluster.Topology;
-import dev.tallowpay.cluster.TopologySource;
-import dev.tallowpay.cluster.agent.Agent;
+import dev.tallowpay.cluster.certificates.CertificateChecks;
 import dev.tallowpay.cluster.change.ArchiveChecks;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.NodeUser;
 import dev.tallowpay.cluster.folder.TopologyFiles;
@@ -16,7 +12,10 @@ import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.remote.Outage;
-import dev.tallowpay.cluster.secrets.CertificateChecks;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.cluster.topology.TopologySource;
 import dev.tallowpay.control.wire.Response;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import java.nio.file.Files;
@@ -76,7 +75,7 @@ final class ClusterDir {
     /** With the newest view. An agent keeps the folder's current; without one, it may have missed a change. */
     Cluster openCurrent() {
         Cluster cluster = openOriginal();
-        if (!Agent.runsFor(cluster)) {
+        if (!cluster.agentRuns()) {
             new Neighbours(cluster).requireFit();
         }
         return cluster;
@@ -150,12 +149,12 @@ final class ClusterDir {
     }
 
     private Cluster prepare(Optional<String> name, Predicate<Response> needsThisHost, Consumer<ArchiveChecks> check) {
-        Seeding.requireFinished(dir);
+        folder().requireNoRestore();
         toLaunch();
         Optional<TopologySource> named = name.map(TopologySource::read);
         Topology wanted = topology(named);
         check.accept(archiveChecks(wanted, named));
-        return Cluster.init(
+        return Setup.init(
                 dir, exists() && !canJoin(wanted) && hearsFromNodes() ? agreed(wanted, needsThisHost) : wanted);
     }
 

@@ -1,8 +1,8 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.migrate.Migration;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.remote.Checkup;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.host.HostProcess;
 import dev.tallowpay.cluster.host.SecretsFolder;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.harness.drill.DrillOptions;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,9 +1,9 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.archive.ArchiveLocation;
-import dev.tallowpay.cluster.TopologyWriter;
 import dev.tallowpay.cluster.cut.ArchiveCut;
 import dev.tallowpay.cluster.cut.Restore;
+import dev.tallowpay.cluster.topology.TopologyWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

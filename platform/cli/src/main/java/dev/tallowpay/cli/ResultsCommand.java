@@ -1,6 +1,6 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.harness.report.ResultsPage;
 import java.io.IOException;
 import java.nio.file.Files;

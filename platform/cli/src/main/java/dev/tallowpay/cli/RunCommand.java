@@ -1,10 +1,10 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.NodeConfigs;
 import dev.tallowpay.cluster.layout.ControlDaemon;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Host;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

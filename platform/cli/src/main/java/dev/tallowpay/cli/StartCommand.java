@@ -1,6 +1,7 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.start.Startup;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +22,6 @@ final class StartCommand implements Runnable {
     public void run() {
         Cluster cluster = dir.toLaunch().openCurrent();
         dir.noteEdits();
-        cluster.start(nodes.stream().map(cluster::daemon).toList());
+        new Startup(cluster).start(nodes.stream().map(cluster::daemon).toList());
     }
 }

@@ -3,7 +3,7 @@ package dev.tallowpay.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.Slot;

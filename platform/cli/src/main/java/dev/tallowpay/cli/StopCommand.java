@@ -1,7 +1,7 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.remote.Checkup;
 import java.util.List;

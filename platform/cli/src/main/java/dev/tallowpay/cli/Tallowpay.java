@@ -1,7 +1,7 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.control.admin.NoAnswerException;
 import dev.tallowpay.node.Build;
 import java.io.IOException;

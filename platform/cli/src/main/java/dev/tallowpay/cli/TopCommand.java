@@ -2,10 +2,10 @@ package dev.tallowpay.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.admin.NodeStatus;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Consoles;
-import dev.tallowpay.cluster.remote.NodeStatus;
 import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
 import java.util.Comparator;

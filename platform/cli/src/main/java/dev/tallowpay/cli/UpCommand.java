@@ -1,7 +1,7 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.ControlSession;

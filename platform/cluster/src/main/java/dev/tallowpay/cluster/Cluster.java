@@ -1,25 +1,24 @@
 package dev.tallowpay.cluster;
 
-import dev.tallowpay.cluster.agent.Embedding;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.admin.NodeStatus;
+import dev.tallowpay.cluster.certificates.PinnedTrust;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.folder.EarlierRelease;
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.folder.Manifest;
 import dev.tallowpay.cluster.folder.NodeUser;
 import dev.tallowpay.cluster.folder.SavedView;
-import dev.tallowpay.cluster.folder.Setup;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.OwnHosts;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.migrate.Migration;
 import dev.tallowpay.cluster.process.Launch;
 import dev.tallowpay.cluster.process.Processes;
-import dev.tallowpay.cluster.process.Stopping;
-import dev.tallowpay.cluster.remote.AdminClient;
-import dev.tallowpay.cluster.remote.NodeStatus;
-import dev.tallowpay.cluster.secrets.PinnedTrust;
-import dev.tallowpay.cluster.secrets.Secrets;
-import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.KeyRing;
@@ -46,8 +45,8 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /**
- * A cluster as one folder on this machine sees it: where its nodes are, and which of them run here. The work is done in the
- * packages below.
+ * A cluster as one folder on this machine sees it: where its nodes are, and which of them run here. It can stop them.
+ * Making a folder and starting its nodes take the packages that build on this one.
  *
  * <p>All state is in the folder, so any number of threads and commands may use one cluster. Methods throw {@link
  * InputException} for a mistake of the user's and {@link ClusterException} for anything else.
@@ -69,22 +68,13 @@ public final class Cluster {
         seen = new Seen(layout, ownHosts.among(layout.hosts()));
     }
 
-    /** Makes the folder and its secrets, or applies a changed topology to a stopped cluster. Starts nothing. */
-    public static Cluster init(Path dir, Topology topology) {
-        new Migration(new Folder(dir)).run();
-        Setup.apply(new Folder(dir), topology);
-        Cluster cluster = open(dir);
-        Manifest.write(cluster);
-        return cluster;
-    }
-
     public static boolean exists(Path dir) {
         return new Folder(dir).initialised();
     }
 
     public static Cluster open(Path dir) {
         Folder folder = new Folder(dir);
-        new Migration(folder).requireDone();
+        new EarlierRelease(folder).requireNone();
         ClusterState view = folder.view()
                 .orPlan()
                 .filter(_ -> folder.initialised())
@@ -294,6 +284,14 @@ public final class Cluster {
         return new Processes(folder).pid(daemon);
     }
 
+    /** Whether the folder's agent runs, be it in this process. */
+    public boolean agentRuns() {
+        return embedding
+                .map(Embedding::hasAgent)
+                .orElseGet(() ->
+                        localAgent().filter(agent -> pid(agent).isPresent()).isPresent());
+    }
+
     public boolean anyRunning() {
         return localDaemons().stream().anyMatch(daemon -> pid(daemon).isPresent());
     }
@@ -305,16 +303,6 @@ public final class Cluster {
 
     public List<NodeStatus> status(Collection<Slot> slots) {
         return AdminClient.status(slots, this::pid);
-    }
-
-    /** Launches all that is not running on this machine, and returns when every shard takes writes. */
-    public void up() {
-        new Startup(this, _ -> {}).up();
-    }
-
-    /** Launches those of these that are not running, and does not wait for them to be ready. */
-    public void start(Collection<? extends Daemon> daemons) {
-        new Startup(this, _ -> {}).start(daemons);
     }
 
     /** Drains and stops these, and kills any that take too long. */

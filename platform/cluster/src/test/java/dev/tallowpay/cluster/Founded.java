@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.system.Shoppers.Order;
 import java.io.IOException;

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.LocalS3;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.cut.ArchiveCut;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.system.Shoppers.Order;
@@ -84,7 +85,7 @@ class BackupTest extends CommandTest {
             assertThat(backup.waitFor(Duration.ofSeconds(20)))
                     .as("it has ended")
                     .isFalse();
-            control.start(List.of(control.daemon("control-0")));
+            new Startup(control).start(List.of(control.daemon("control-0")));
 
             assertThat(backup.inputReader().readAllAsString()).contains("holds every write");
             assertThat(backup.waitFor()).isZero();
@@ -193,7 +194,7 @@ class BackupTest extends CommandTest {
             ClusterState.Builder forged = cluster.control().view().toBuilder();
             forged.setVersion(forged.getVersion() + 1_000).getSpecBuilder().setOpeningCredit(100_000_007);
             cluster.control().learn(forged.build());
-            Cluster.open(d).up();
+            new Startup(Cluster.open(d)).up();
             cluster.write("operator:o", "POST /v1/top-ups", "l", "{\"shopper\": \"bob\", \"amount\": 50}");
 
             Shell.Result books = tallowpay("books", "--dir", d);

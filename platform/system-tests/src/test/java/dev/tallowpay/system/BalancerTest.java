@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.client.ClientSettings;
 import dev.tallowpay.client.TallowpayClient;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.start.Startup;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -150,7 +151,7 @@ class BalancerTest {
     }
 
     private void restart(TestCluster running, int gateway) {
-        running.control().start(List.of(running.gateway(gateway)));
+        new Startup(running.control()).start(List.of(running.gateway(gateway)));
         Eventually.until("the gateway", () -> ready(running.gateway(gateway).url()));
         letCheckoutsArrive();
     }

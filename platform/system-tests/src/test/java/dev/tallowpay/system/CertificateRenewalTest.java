@@ -4,9 +4,11 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.admin.AdminClient;
 import dev.tallowpay.cluster.layout.Daemon;
-import dev.tallowpay.cluster.remote.AdminClient;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.node.TlsContexts;
 import dev.tallowpay.node.tls.CertificateFile;
@@ -30,8 +32,8 @@ class CertificateRenewalTest {
                         dir.resolve("t.yaml"),
                         "{opening_credit: 100000000, gateway: 1, pricing: 1, ledger: 1, store: 3, tls: true}")
                 .toString());
-        Path fresh = Cluster.init(dir.resolve("fresh"), topology).dir().resolve("tls");
-        Cluster cluster = Cluster.init(dir.resolve("d"), topology);
+        Path fresh = Setup.init(dir.resolve("fresh"), topology).dir().resolve("tls");
+        Cluster cluster = Setup.init(dir.resolve("d"), topology);
         Path tls = cluster.dir().resolve("tls");
         try (TestCluster running = TestCluster.up(cluster);
                 Shoppers shoppers = new Shoppers(running)) {
@@ -49,7 +51,7 @@ class CertificateRenewalTest {
             // The shoppers trust only the first authority.
             Path renewed = Files.createDirectories(dir.resolve("renewed/tls"));
             copy(old, renewed, "ca.pem", "ca.key");
-            Cluster.init(dir.resolve("renewed"), topology);
+            Setup.init(dir.resolve("renewed"), topology);
             copy(renewed, tls, "gateway.key", "gateway.pem");
             copy(fresh, tls, "ca.pem");
             awaitLinks(cluster, fresh);
@@ -62,7 +64,7 @@ class CertificateRenewalTest {
             // Pricing must now dial, and the store accept, a node that knows only the new authority.
             copy(fresh, tls, "gateway.key", "gateway.pem");
             cluster.kill(List.of(cluster.slot("ledger-0")));
-            cluster.up();
+            new Startup(cluster).up();
         }
     }
 

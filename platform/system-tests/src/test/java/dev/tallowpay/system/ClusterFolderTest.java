@@ -4,11 +4,13 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.HandOut;
-import dev.tallowpay.cluster.remote.NodeStatus;
 import dev.tallowpay.cluster.start.Readiness;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -58,12 +60,11 @@ class ClusterFolderTest extends CommandTest {
     void aStoppedFolderKeepsItsMapBesideItsRunningCopy() throws IOException {
         Path d = dir.resolve("d");
         Path trial = dir.resolve("trial");
-        Cluster.init(d, Topology.load("tiny")).up();
+        new Startup(Setup.init(d, Topology.load("tiny"))).up();
         Cluster.open(d).killAll();
         Cluster original = Cluster.open(d);
         copy(d, trial);
-        Cluster.init(trial, original.topology().withNodes(Map.of(Tier.LEDGER, 2)))
-                .up();
+        new Startup(Setup.init(trial, original.topology().withNodes(Map.of(Tier.LEDGER, 2)))).up();
 
         assertThat(tallowpay("status", "--dir", d).ok()).doesNotContain("ledger-1");
         tallowpay("init", "--dir", d).ok();
@@ -125,15 +126,15 @@ class ClusterFolderTest extends CommandTest {
 
     @Test
     void aClusterComesUpWithAGroupThatIsOnlyPlanned() throws IOException {
-        Cluster cluster = Cluster.init(dir.resolve("d"), Topology.load("tiny"));
-        cluster.up();
+        Cluster cluster = Setup.init(dir.resolve("d"), Topology.load("tiny"));
+        new Startup(cluster).up();
         Path grown = Files.writeString(
                 dir.resolve("t.yaml"),
                 cluster.topology().withNodes(Map.of(Tier.STORE, 6)).text());
         killOnceItSays("store group 1 is founding", "apply", "--dir", cluster.dir(), "--topology", grown);
         cluster.killAll();
 
-        cluster.up();
+        new Startup(cluster).up();
 
         assertThat(cluster.status()).hasSize(9).allMatch(node -> node.state() == NodeStatus.State.READY);
     }
@@ -151,7 +152,7 @@ class ClusterFolderTest extends CommandTest {
             cluster.control().down();
             assertThat(d).doesNotExist();
 
-            cluster.control().up();
+            new Startup(cluster.control()).up();
             assertThat(cluster.balance("shopper:ann")).isEqualTo(100_000_001);
         }
     }
@@ -296,7 +297,7 @@ class ClusterFolderTest extends CommandTest {
                 {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %s, hosts: {
                   app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
                 """.formatted(freeBasePort()));
-        Cluster.init(dir.resolve("app"), Topology.load(topology.toString()));
+        Setup.init(dir.resolve("app"), Topology.load(topology.toString()));
         copy(dir.resolve("app"), dir.resolve("db"));
         copy(dir.resolve("app"), dir.resolve("image"));
         upOnHosts("app", "db");
@@ -307,7 +308,7 @@ class ClusterFolderTest extends CommandTest {
         Cluster image = Cluster.open(dir.resolve("image")).onHost("db");
 
         var late = CompletableFuture.runAsync(
-                () -> app.start(app.localSlots()), CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
+                () -> new Startup(app).start(app.localSlots()), CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
         Shell.Result up = tallowpay("up", "--dir", image.dir(), "--host", "db");
         late.join();
 

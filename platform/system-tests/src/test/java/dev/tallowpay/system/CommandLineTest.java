@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.admin.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -88,7 +89,7 @@ class CommandLineTest extends CommandTest {
         killAll();
         Cluster a = Cluster.open(dir.resolve("a")).onHost("a");
 
-        var up = CompletableFuture.runAsync(a::up, Thread::startVirtualThread);
+        var up = CompletableFuture.runAsync(new Startup(a)::up, Thread::startVirtualThread);
         Eventually.until("all but the ledger to be ready", () -> {
             List<NodeStatus> nodes = a.status(a.localSlots());
             return nodes.stream().allMatch(node -> node.state() == NodeStatus.State.READY)

@@ -3,8 +3,9 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,7 @@ class ControlGroupDownTest extends CommandTest {
 
                 for (Slot node : control.slots()) {
                     control.kill(List.of(node));
-                    control.start(List.of(node));
+                    new Startup(control).start(List.of(node));
                     Eventually.until(
                             node.name() + " to be ready",
                             () -> control.status(List.of(node)).getFirst().state() == NodeStatus.State.READY);

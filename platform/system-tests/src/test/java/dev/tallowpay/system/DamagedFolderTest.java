@@ -3,7 +3,8 @@ package dev.tallowpay.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.cluster.remote.AdminClient;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
@@ -37,7 +38,7 @@ class DamagedFolderTest {
 
             // This time a look-up meets the damage, long before the scrub's first pass.
             stores.stop(0, 1, 2);
-            stores.control().up();
+            new Startup(stores.control()).up();
             int reader = cluster.leader(0).index();
             OptionalLong pid = stores.control().pid(stores.get(reader));
             flipABit(largest(stores.folder(reader).resolve("state/db"), ".sst"));
@@ -68,7 +69,7 @@ class DamagedFolderTest {
             for (int i = 0; i < 3; i++) {
                 Files.delete(largest(stores.folder(i).resolve("log"), ".log"));
             }
-            stores.control().up();
+            new Startup(stores.control()).up();
             int leader = cluster.leader(0).index();
 
             flipABit(largest(stores.folder(leader).resolve("state/db"), ".sst"));
@@ -127,7 +128,7 @@ class DamagedFolderTest {
                 stores.awaitReady(i);
             }
             stores.stop(0, 1, 2);
-            stores.control().up();
+            new Startup(stores.control()).up();
             stores.assertKept("cold", WRITES);
         }
     }
@@ -218,7 +219,7 @@ class DamagedFolderTest {
         Stores stores = new Stores(cluster);
         stores.topUp("cold", WRITES);
         stores.stop(0, 1, 2);
-        stores.control().up();
+        new Startup(stores.control()).up();
         return stores;
     }
 

@@ -2,7 +2,7 @@ package dev.tallowpay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.cluster.remote.AdminClient;
+import dev.tallowpay.cluster.admin.AdminClient;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.recent.PartFiles;
 import dev.tallowpay.store.state.StateFiles;

@@ -7,8 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.cut.ArchiveCut;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
@@ -55,7 +56,7 @@ class FolderGoneBackTest extends CommandTest {
             market.fund("funding", byCard);
             goBack();
             archive = Files.move(archive, dir.resolve("away"));
-            cluster.control().start(cluster.control().localDaemons());
+            new Startup(cluster.control()).start(cluster.control().localDaemons());
             Eventually.until(
                     "the wait for the archive to be ended",
                     () -> tallowpay("accept-loss", "--dir", folder, 0).exitCode() == 0);
@@ -213,7 +214,7 @@ class FolderGoneBackTest extends CommandTest {
         SHOPPERS.forEach(shopper -> buy(cluster, shopper, "first", 1));
         tallowpay("down", "--dir", folder).ok();
         copy(folder, dir.resolve("copies"));
-        cluster.control().up();
+        new Startup(cluster.control()).up();
         return cluster;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class ForegroundTest extends CommandTest {
                 assertThat(cluster.pid(slot))
                         .hasValue(children.get(cluster.slots().indexOf(slot)).pid());
             }
-            cluster.up();
+            new Startup(cluster).up();
             assertRefused("store-0 is running", "run", "--dir", d, "store-0");
 
             Process ledger = children.get(cluster.slots().indexOf(cluster.slot("ledger-0")));

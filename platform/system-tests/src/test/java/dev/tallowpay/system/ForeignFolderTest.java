@@ -3,7 +3,8 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -33,7 +34,7 @@ class ForeignFolderTest {
             Folders.copy(stores.folder(0), dir.resolve("right"));
 
             Stores.put(dir.resolve("other/store-0"), stores.folder(0));
-            assertThatThrownBy(stores.control()::up)
+            assertThatThrownBy(new Startup(stores.control())::up)
                     .isInstanceOf(ClusterException.class)
                     .hasMessageContainingAll("takes writes", "store-0: refuses", "of another cluster");
             stores.assertKept("own", 20);
@@ -62,7 +63,7 @@ class ForeignFolderTest {
             stores.stop(0, 1, 2);
             Stores.put(stores.folder(1), stores.folder(0));
             Files.delete(stores.folder(0).resolve("log/identity"));
-            stores.control().up();
+            new Startup(stores.control()).up();
             assertThat(cluster.balance("shopper:ada")).isEqualTo(opening + 25);
         }
     }
@@ -83,7 +84,7 @@ class ForeignFolderTest {
                     .getFirst();
             stores.control().kill(stores.control().layout().members());
             Folders.copy(controlData, dir.resolve("copy-control"));
-            stores.control().start(stores.control().layout().members());
+            new Startup(stores.control()).start(stores.control().layout().members());
             stores.start(0, 1, 2);
             stores.topUp("abandoned", 200);
             stores.stop(0, 1, 2);
@@ -95,19 +96,20 @@ class ForeignFolderTest {
             }
             stores.control().kill(stores.control().layout().members());
             Stores.put(dir.resolve("copy-control"), controlData);
-            stores.control().start(stores.control().layout().members());
+            new Startup(stores.control()).start(stores.control().layout().members());
             stores.restartCallers();
             stores.start(0, 1, 2);
             stores.topUp("own", 10);
             stores.stop(0, 1, 2);
 
             Stores.put(dir.resolve("earlier-life"), stores.folder(2));
-            assertThatThrownBy(stores.control()::up).hasMessageContainingAll("store-2: refuses", "another history");
+            assertThatThrownBy(new Startup(stores.control())::up)
+                    .hasMessageContainingAll("store-2: refuses", "another history");
             stores.assertKept("own", 10);
 
             stores.stop(2);
             Folders.delete(stores.folder(2));
-            stores.control().up();
+            new Startup(stores.control()).up();
             stores.assertKept("common", 10);
 
             stores.stop(2);
@@ -133,19 +135,19 @@ class ForeignFolderTest {
             }
             Stores.put(stores.folder(3), stores.folder(0));
 
-            assertThatThrownBy(stores.control()::up)
+            assertThatThrownBy(new Startup(stores.control())::up)
                     .hasMessageContainingAll("of another shard", "folders of shard 0", "begins empty once only");
             stores.stop(0, 1, 2);
             for (int i = 0; i < 3; i++) {
                 Folders.delete(stores.folder(i));
             }
-            assertThatThrownBy(stores.control()::up).hasMessageContaining("begins empty once only");
+            assertThatThrownBy(new Startup(stores.control())::up).hasMessageContaining("begins empty once only");
 
             stores.stop(0, 1, 2);
             for (int i = 0; i < 3; i++) {
                 Stores.put(dir.resolve("mount-" + i), stores.folder(i));
             }
-            stores.control().up();
+            new Startup(stores.control()).up();
             stores.assertKept("own", 30);
         }
     }
@@ -162,7 +164,8 @@ class ForeignFolderTest {
                 FormatSample.copyFiles((i == 0 ? foreign : old).getPath("store-" + i), stores.folder(i));
             }
 
-            assertThatThrownBy(stores.control()::up).hasMessageContainingAll("store-0: refuses", "another history");
+            assertThatThrownBy(new Startup(stores.control())::up)
+                    .hasMessageContainingAll("store-0: refuses", "another history");
             StoredFormatTest.assertSameAnswers(cluster, old);
             assertThat(stores.folder(0).resolve("log/identity")).doesNotExist();
             for (int i : List.of(1, 2)) {
@@ -172,7 +175,7 @@ class ForeignFolderTest {
             stores.stop(0);
             Folders.delete(stores.folder(0));
             FormatSample.copyFiles(old.getPath("store-0"), stores.folder(0));
-            stores.control().up();
+            new Startup(stores.control()).up();
         }
     }
 }

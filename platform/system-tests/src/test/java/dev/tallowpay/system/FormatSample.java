@@ -3,11 +3,13 @@ package dev.tallowpay.system;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.cut.Backup;
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.cluster.remote.Consoles;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -59,7 +61,7 @@ final class FormatSample {
                 FileSystem zip = FileSystems.newFileSystem(Path.of(args[1]), Map.of("create", true))) {
             FormatSample sample = new FormatSample(cluster);
             sample.addFolder(zip);
-            cluster.control().up();
+            new Startup(cluster.control()).up();
             Backup.take(cluster.control(), work.resolve("backup"));
             copyFiles(work.resolve("backup"), zip.getPath("backup"));
             sample.addArchive(work, zip);
@@ -87,7 +89,7 @@ final class FormatSample {
         sell("flushed");
         market("flushed");
         control.down();
-        control.up();
+        new Startup(control).up();
         write("only-in-the-log");
         sell("only-in-the-log");
         market("only-in-the-log");
@@ -156,7 +158,7 @@ final class FormatSample {
         for (String store : List.of("store-0", "store-1", "store-2")) {
             copyFiles(sample.getPath(store), dir.resolve(store));
         }
-        return Cluster.init(dir, tiny);
+        return Setup.init(dir, tiny);
     }
 
     /** Leaves out RocksDB's notes for people, which are most of a small folder. */

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.cut.Books;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.system.Shoppers.Order;
@@ -129,6 +130,6 @@ class GrowthTest extends CommandTest {
 
     private static void restart(TestCluster cluster, Slot node) {
         cluster.control().kill(List.of(node));
-        cluster.control().start(List.of(node));
+        new Startup(cluster.control()).start(List.of(node));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,7 +63,7 @@ class HoldsWithoutArchiveTest extends CommandTest {
             Cluster control = cluster.control();
             control.down();
             Files.move(dir.resolve("archive"), dir.resolve("away"));
-            control.start(control.localDaemons());
+            new Startup(control).start(control.localDaemons());
             Eventually.until(
                     "each replica to miss the archive",
                     () -> control.slots(Tier.STORE).stream().allMatch(store -> hasMissedItsMark(control, store)));

@@ -4,9 +4,10 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Advice;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.system.Shoppers.Order;
 import java.io.IOException;
@@ -102,7 +103,7 @@ class HostsTest extends CommandTest {
         assertThat(advice.someAreStarting()).as("a slow 'up' keeps its advice").isTrue();
         for (String host : List.of("a", "b")) {
             Cluster cluster = Cluster.open(dir.resolve(host));
-            cluster.start(cluster.localSlots());
+            new Startup(cluster).start(cluster.localSlots());
         }
         Eventually.until("only the absent host to be silent", () -> !advice.someAreStarting());
 

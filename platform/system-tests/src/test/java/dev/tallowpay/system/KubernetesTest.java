@@ -3,7 +3,8 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.layout.FirstLayout;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import io.fabric8.kubernetes.api.model.Service;
@@ -44,7 +45,7 @@ class KubernetesTest {
                 .as("only evictions heed the disruption budget")
                 .isEqualTo("OnDelete");
         assertThat(topology.hosts()).hasSize(set.getReplicas());
-        assertThat(topology.slots())
+        assertThat(FirstLayout.slots(topology))
                 .filteredOn(slot -> slot.tier() == Tier.GATEWAY)
                 .extracting(slot -> slot.url().getPort())
                 .containsExactly(7500, 7500, 7500);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.system.TestCluster.Answer;
@@ -29,14 +30,14 @@ class LostPricesTest extends CommandTest {
             for (Slot store : control.slots(Tier.STORE)) {
                 Folders.copy(control.dataDir(store), dir.resolve(store.name()));
             }
-            control.up();
+            new Startup(control).up();
             cluster.write("merchant:m", "PUT /v1/products/tea", "raised", "{\"price\": 5}");
             control.down();
             for (Slot store : control.slots(Tier.STORE)) {
                 Folders.delete(control.dataDir(store));
                 Folders.copy(dir.resolve(store.name()), control.dataDir(store));
             }
-            assertThatThrownBy(control::up).hasMessageContaining("has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("has lost history");
 
             Eventually.until("a quote to name the loss", () -> {
                 Answer quote = cluster.attempt(cluster.gateway(0), SHOPPER, "POST /v1/quotes", "", BASKET + "}");

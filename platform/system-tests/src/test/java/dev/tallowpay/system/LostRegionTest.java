@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.cut.ArchiveCut;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ class MonitoringTest {
 
     @Test
     void prometheusAcceptsTheConfigurationAndTheRulesBehave() throws IOException {
-        Cluster.init(dir, Topology.load("small"));
+        Setup.init(dir, Topology.load("small"));
         for (String file : List.of("prometheus.yaml", "alerts.yaml")) {
             Files.copy(OPS.resolve(file), dir.resolve(file));
         }

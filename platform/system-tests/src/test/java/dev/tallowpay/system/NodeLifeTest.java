@@ -3,10 +3,12 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Launch;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.node.Assembly;
 import dev.tallowpay.node.Launcher;
 import dev.tallowpay.rpc.Node;
@@ -79,7 +81,7 @@ class NodeLifeTest {
             Cluster cluster = running.control();
             Path first = rocksLibrary(cluster);
             cluster.kill(List.of(cluster.slot("store-0")));
-            cluster.up();
+            new Startup(cluster).up();
 
             assertThat(rocksLibrary(cluster)).startsWith(dir);
             assertThat(first).doesNotExist();
@@ -144,11 +146,11 @@ class NodeLifeTest {
 
     @Test
     void aBugOrAFullHeapEndsTheProcess() throws IOException {
-        Cluster cluster = Cluster.init(dir, Topology.load("tiny"))
+        Cluster cluster = Setup.init(dir, Topology.load("tiny"))
                 .launching(slot -> new Launch(Faulty.class.getName(), List.of(), Map.of(), List.of()));
         List<Slot> faulty = List.of(cluster.slot("pricing-0"), cluster.slot("ledger-0"));
         try {
-            cluster.start(faulty);
+            new Startup(cluster).start(faulty);
             Eventually.until(
                     "both nodes to end",
                     () -> faulty.stream().allMatch(slot -> cluster.pid(slot).isEmpty()));
@@ -164,7 +166,7 @@ class NodeLifeTest {
     private static void restart(Cluster cluster, Slot slot) {
         cluster.stop(List.of(slot));
         assertThat(cluster.logFile(slot)).content().contains("\"message\":\"stopped\"");
-        cluster.start(List.of(slot));
+        new Startup(cluster).start(List.of(slot));
         Eventually.until(
                 slot.name() + " to be ready",
                 () -> cluster.status(List.of(slot)).getFirst().state() == NodeStatus.State.READY);

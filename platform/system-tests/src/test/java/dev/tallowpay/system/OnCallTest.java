@@ -4,11 +4,11 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.remote.Consoles;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;

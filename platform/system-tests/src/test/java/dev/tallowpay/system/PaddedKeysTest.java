@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.start.Readiness;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -30,7 +31,7 @@ class PaddedKeysTest {
         try (TestCluster cluster = upOnSample(dir, "format-1-padded.zip")) {
             assertFoundBare(cluster);
             cluster.control().down();
-            cluster.control().up();
+            new Startup(cluster.control()).up();
             assertFoundBare(cluster);
 
             assertThat(checkout(cluster, "other", 100).replayed()).isFalse();
@@ -50,7 +51,7 @@ class PaddedKeysTest {
             for (Slot store : control.slots(Tier.STORE)) {
                 control.stop(List.of(store));
                 Folders.delete(control.dataDir(store));
-                control.start(List.of(store));
+                new Startup(control).start(List.of(store));
                 new Readiness(control, Duration.ofMinutes(2)).await();
             }
 
@@ -70,7 +71,7 @@ class PaddedKeysTest {
             assertThat(stateOf(cluster, "%22" + longest + "%20%22")).isEqualTo("not_applied");
             assertThat(stateOf(cluster, longest)).isEqualTo("open");
             cluster.control().down();
-            cluster.control().up();
+            new Startup(cluster.control()).up();
             assertThat(stateOf(cluster, longest)).isEqualTo("open");
         }
     }

@@ -21,6 +21,7 @@ import dev.tallowpay.client.Messages.Item;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.TallowpayClient;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.gateway.auth.Access;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -193,7 +194,7 @@ class ProviderSignInTest extends CommandTest {
             Files.writeString(d.resolve("topology.yaml"), SHAPE);
             tallowpay("init", "--dir", d).ok();
             Cluster edited = Cluster.open(d);
-            edited.start(edited.localDaemons());
+            new Startup(edited).start(edited.localDaemons());
 
             Eventually.until("the issuer to be refused", () -> refuses(gateway, token));
 

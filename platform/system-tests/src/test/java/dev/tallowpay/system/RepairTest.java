@@ -4,12 +4,13 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.cut.Groups;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.AdminClient;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Folders;
@@ -202,7 +203,7 @@ class RepairTest extends CommandTest {
             new Stores(cluster).assertAgree();
             control.stop(List.of(control.slot("store-0")));
             copy(d.resolve("store-0"), dir.resolve("old"));
-            control.up();
+            new Startup(control).up();
             tallowpay("replace", "--dir", d, "store-1").ok();
             tallowpay("replace", "--dir", d, "store-2").ok();
 
@@ -274,7 +275,7 @@ class RepairTest extends CommandTest {
             long version = view.getVersion();
             List<Daemon> leader = List.of(controlLeader(control));
             control.kill(leader);
-            control.start(leader);
+            new Startup(control).start(leader);
             kills++;
             Eventually.until("the next step", () -> Cluster.open(d).view().getVersion() > version);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -28,7 +29,7 @@ class RestoreTest extends CommandTest {
         tallowpay("restore", "--from", sample(), "--dir", d).ok();
         try (TestCluster cluster = TestCluster.up(Cluster.open(d))) {
             cluster.control().down();
-            cluster.control().up();
+            new Startup(cluster.control()).up();
 
             for (int i = 0; i < 40; i++) {
                 TestCluster.Answer replay = cluster.write("shopper:s" + i, "POST /v1/checkouts", "k", CHECKOUT);
@@ -97,7 +98,7 @@ class RestoreTest extends CommandTest {
 
         copy(app, dir.resolve("db"));
         Cluster db = Cluster.open(dir.resolve("db")).onHost("db");
-        assertThatThrownBy(db::up).hasMessageContaining("are empty");
+        assertThatThrownBy(new Startup(db)::up).hasMessageContaining("are empty");
         assertThat(said).contains("0 of the 6 store nodes");
     }
 
@@ -124,7 +125,7 @@ class RestoreTest extends CommandTest {
         try (TestCluster cluster = TestCluster.up(d, "tiny")) {
             cluster.control().down();
             copy(d, dir.resolve("old"));
-            cluster.control().up();
+            new Startup(cluster.control()).up();
             for (int i = 0; i < 50; i++) {
                 cluster.write("shopper:ann", "POST /v1/keys/k" + i + "/close", "", "");
             }
@@ -132,7 +133,7 @@ class RestoreTest extends CommandTest {
             cluster.control().down();
             Folders.delete(d);
             Files.move(dir.resolve("old"), d);
-            cluster.control().up();
+            new Startup(cluster.control()).up();
 
             Shell.Result backup = tallowpay("backup", "--dir", d, "--out", b);
 

@@ -2,6 +2,7 @@ package dev.tallowpay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,13 +32,13 @@ class ResumedRebuildTest {
             stores.topUp("before", WRITES);
             stores.seal();
             stores.stop(0, 1, 2);
-            stores.control().up();
+            new Startup(stores.control()).up();
             // As in a shard that has run for long, no log reaches back to the beginning, so a rebuild takes a snapshot.
             stores.stop(0, 1, 2);
             for (int i = 0; i < 3; i++) {
                 Files.delete(files(stores.folder(i).resolve("log"), ".log").getFirst());
             }
-            stores.control().up();
+            new Startup(stores.control()).up();
             int leader = cluster.leader(0).index();
             List<Integer> others = List.of(leader, (leader + 1) % 3);
             int rebuilt = (leader + 2) % 3;

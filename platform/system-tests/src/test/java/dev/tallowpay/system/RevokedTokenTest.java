@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.system.TestCluster.Answer;
@@ -48,7 +49,7 @@ class RevokedTokenTest extends CommandTest {
             tallowpay("backup", "--dir", d, "--out", dir.resolve("b")).ok();
 
             control.killAll();
-            control.start(control.localDaemons());
+            new Startup(control).start(control.localDaemons());
             assertNeverServed(control, old);
         }
 

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.admin.AdminClient;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.AdminClient;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
@@ -55,7 +56,7 @@ class RolledBackShardTest {
                     Folders.copy(control.dataDir(store), dir.resolve(copy + store.name()));
                 }
                 Folders.copy(control.dir().resolve("seats"), dir.resolve(copy + "seats"));
-                control.up();
+                new Startup(control).up();
             }
 
             awaitLossGauge(cluster, PAYEES, 0);
@@ -90,7 +91,7 @@ class RolledBackShardTest {
             for (Slot store : replicas(control, PAYEES)) {
                 Folders.copy(control.dataDir(store), dir.resolve("old" + store.name()));
             }
-            control.up();
+            new Startup(control).up();
             String order = cluster.write(SHOPPER, "POST /v1/checkouts", "held", CHECKOUT)
                     .body()
                     .path("order_id")
@@ -100,7 +101,7 @@ class RolledBackShardTest {
                     .allMatch(
                             ledger -> ledger.facts().path("settlement_backlog").asLong() == 0));
             restore(control, PAYEES, "old");
-            assertThatThrownBy(control::up).hasMessageContaining("has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("has lost history");
 
             Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYEES).ok();
 
@@ -129,11 +130,11 @@ class RolledBackShardTest {
             for (Slot store : replicas(control, PAYERS)) {
                 Folders.copy(control.dataDir(store), dir.resolve("old" + store.name()));
             }
-            control.up();
+            new Startup(control).up();
             cluster.write(MERCHANT, "POST " + order + "/void", "void", "");
             await(() -> cluster.balance(SHOPPER) == before);
             restore(control, PAYERS, "old");
-            assertThatThrownBy(control::up).hasMessageContaining("has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("has lost history");
 
             Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS).ok();
 
@@ -153,7 +154,7 @@ class RolledBackShardTest {
                 Folders.copy(control.dataDir(store), dir.resolve("old" + store.name()));
             }
             Folders.copy(control.dir().resolve("seats"), dir.resolve("oldseats"));
-            control.up();
+            new Startup(control).up();
             assertThat(cluster.write(SHOPPER, "POST /v1/checkouts", "paid", CHECKOUT)
                             .status())
                     .isEqualTo(201);
@@ -170,7 +171,7 @@ class RolledBackShardTest {
             });
             Shell.tallowpay("accept-loss", "--dir", control.dir(), 0).ok();
             control.stop(control.slots(Tier.STORE));
-            control.up();
+            new Startup(control).up();
             assertThat(cluster.write(SHOPPER, "POST /v1/checkouts", "next", CHECKOUT)
                             .status())
                     .isEqualTo(201);
@@ -249,7 +250,8 @@ class RolledBackShardTest {
     }
 
     private void assertFoundOut(TestCluster cluster, int group) {
-        assertThatThrownBy(cluster.control()::up).hasMessageContaining("Store group " + group + " has lost history");
+        assertThatThrownBy(new Startup(cluster.control())::up)
+                .hasMessageContaining("Store group " + group + " has lost history");
         assertThat(cluster.control()
                         .status(List.of(cluster.leader(group)))
                         .getFirst()
@@ -289,7 +291,7 @@ class RolledBackShardTest {
             Folders.delete(control.dataDir(store));
             Folders.copy(dir.resolve(copy + store.name()), control.dataDir(store));
         }
-        control.start(replicas(control, group));
+        new Startup(control).start(replicas(control, group));
     }
 
     private static List<Slot> replicas(Cluster control, int group) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.system.TestCluster.Answer;
 import java.io.IOException;
@@ -44,7 +45,7 @@ class RotationTest extends CommandTest {
             control.stop(Stream.of("gateway-1", "pricing-0", "store-0")
                     .map(control::slot)
                     .toList());
-            control.up();
+            new Startup(control).up();
             shoppers.awaitMore(50);
             assertThat(Shell.run("grep", "-r", "closing the link", d.resolve("logs"))
                             .out())

@@ -11,6 +11,7 @@ import dev.tallowpay.cluster.cut.Backup;
 import dev.tallowpay.cluster.cut.Books;
 import dev.tallowpay.cluster.cut.Restore;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.rpc.Tier;
@@ -57,7 +58,7 @@ class SealedHistoryTest extends CommandTest {
                     topology(3, "archive: " + dir.resolve("none")));
             tallowpay("apply", "--dir", d, "--topology", topology(3, archive)).ok();
             cluster.control().kill(List.of(cluster.leader(0)));
-            cluster.control().up();
+            new Startup(cluster.control()).up();
             Eventually.until(
                     "history to leave the replicas", () -> segments(cluster).isEmpty());
             assertRefused("archive cannot be removed", "apply", "--dir", d, "--topology", topology(3, ""));

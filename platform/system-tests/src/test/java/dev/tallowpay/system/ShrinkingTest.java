@@ -9,6 +9,7 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.cut.ArchiveCut;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.rpc.Tier;
@@ -197,7 +198,7 @@ class ShrinkingTest extends CommandTest {
 
     private static void restart(Cluster control, List<? extends Daemon> nodes) {
         control.kill(nodes);
-        control.start(nodes);
+        new Startup(control).start(nodes);
     }
 
     private static void setPriceOfTea(TestCluster cluster, int price) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ class StaleGatewayTest extends CommandTest {
         tallowpay("apply", "--dir", dir.resolve("q"), "--host", "q", "--topology", moved)
                 .ok();
         Cluster.open(dir.resolve("p")).killAll();
-        front.start(List.of(gateway));
+        new Startup(front).start(List.of(gateway));
 
         try (Bearer ann = new Bearer(front, "shopper:ann")) {
             assertThat(ann.statuses(List.of(gateway))).containsOnly(200);

@@ -7,15 +7,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.admin.AdminClient;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Standbys;
 import dev.tallowpay.cluster.process.Standbys.Standby;
-import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.standby.Demand;
 import dev.tallowpay.cluster.standby.LoadMeter;
 import dev.tallowpay.cluster.standby.Rehearsals;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -42,7 +44,7 @@ class StandbyTest {
     @Test
     void standbysTakeDeadNodesPlacesAndBringNothingOfTheirRehearsal() throws IOException {
         Shell.require("ss");
-        try (TestCluster running = TestCluster.up(Cluster.init(dir.resolve("d"), topology(256, "restart: true")))) {
+        try (TestCluster running = TestCluster.up(Setup.init(dir.resolve("d"), topology(256, "restart: true")))) {
             Cluster cluster = running.control();
             running.write("operator:o", "POST /v1/top-ups", "k", TOP_UP);
             new Demand(cluster).noteLoad(_ -> 100);
@@ -73,7 +75,7 @@ class StandbyTest {
                             .toList());
 
             cluster.kill(cluster.slots(Tier.STORE));
-            cluster.start(cluster.slots(Tier.STORE));
+            new Startup(cluster).start(cluster.slots(Tier.STORE));
             assertThat(cluster.slots(Tier.STORE).stream()
                             .map(store -> cluster.pid(store).orElseThrow()))
                     .containsExactlyInAnyOrderElementsOf(pids(standbys, Tier.STORE));
@@ -97,7 +99,7 @@ class StandbyTest {
             List<Slot> ledger = cluster.slots(Tier.LEDGER);
             new Reshaping(cluster, topology(200, "restart: true"), _ -> {}).run();
             cluster.stop(ledger);
-            cluster.start(ledger);
+            new Startup(cluster).start(ledger);
             assertThat(cluster.pid(ledger.getFirst()).orElseThrow()).isNotIn(pids(standbys, Tier.LEDGER));
             Eventually.until(
                     "the outdated standby to be ended",
@@ -114,11 +116,11 @@ class StandbyTest {
     @Test
     void whenAskedToUpMakesANewClusterOfRehearsedProcessesButDoesNotHoldUpOneThatHasRun() throws IOException {
         try (TestCluster running =
-                TestCluster.up(Cluster.init(dir.resolve("d"), topology(256, "standbys: always, tls: true")))) {
+                TestCluster.up(Setup.init(dir.resolve("d"), topology(256, "standbys: always, tls: true")))) {
             Cluster cluster = running.control();
             running.write("operator:o", "POST /v1/top-ups", "k", TOP_UP);
             cluster.down();
-            cluster.up();
+            new Startup(cluster).up();
             assertThat(running.balance("shopper:s0")).isEqualTo(7);
             cluster.down();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -55,7 +56,7 @@ class StoreFaultTest {
                     Slot leader = cluster.leader(0);
                     cluster.control().kill(List.of(leader));
                     awaitMore(applied);
-                    cluster.control().start(List.of(leader));
+                    new Startup(cluster.control()).start(List.of(leader));
                     awaitRejoined(cluster.control());
                 }
             } finally {
@@ -98,14 +99,14 @@ class StoreFaultTest {
             awaitRejoined(control);
             control.stop(List.of(b));
             Folders.copy(control.dataDir(b), dir.resolve("backup"));
-            control.start(List.of(b));
+            new Startup(control).start(List.of(b));
             awaitRejoined(control);
 
             control.kill(List.of(c));
             topUp(cluster, "late", 1_000);
             control.kill(List.of(a, b));
             damage.to(control.dataDir(b), dir.resolve("backup"));
-            control.start(List.of(b, c));
+            new Startup(control).start(List.of(b, c));
 
             Eventually.until(
                     "B and C to start", () -> roles(control, List.of(b, c)).size() == 2);
@@ -114,7 +115,7 @@ class StoreFaultTest {
                 assertThat(roles(control, List.of(b, c))).isSubsetOf("rejoining");
                 Thread.sleep(100);
             }
-            control.start(List.of(a));
+            new Startup(control).start(List.of(a));
             assertThat(cluster.balance(SHOPPER)).isEqualTo(opening + 1_010);
 
             // B and C have recovered the writes themselves.

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.FolderLock;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.rpc.Tier;
@@ -32,7 +33,7 @@ class StoreFilesTest extends CommandTest {
             stores.topUp("first", 20);
             // Later writes go into another file of the journal, which the older state does not miss.
             stores.control().down();
-            stores.control().up();
+            new Startup(stores.control()).up();
             tallowpay("backup", "--dir", d, "--out", b).ok();
             String source = contentsOf(b).at("/shards/0/source").asText();
             Path db = d.resolve(source).resolve("state/db");
@@ -106,7 +107,7 @@ class StoreFilesTest extends CommandTest {
                 Files.move(
                         segment, segment.resolveSibling(String.format(Locale.forLanguageTag("ar-EG"), "%016d.log", 1)));
             }
-            stores.control().up();
+            new Startup(stores.control()).up();
             stores.assertKept("unflushed", 20);
 
             aFolderHasOneUser(stores);

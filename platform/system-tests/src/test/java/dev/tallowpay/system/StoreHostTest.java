@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.process.Launch;
 import dev.tallowpay.cluster.remote.ApiClient;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -68,7 +69,7 @@ class StoreHostTest extends CommandTest {
                         Map.of(),
                         List.of()));
         g.killAll();
-        g.up();
+        new Startup(g).up();
         Path next = storeAt("127.0.0.3");
         Files.writeString(
                 next,

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.cut.Books;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.system.FormatSample.Exchange;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -118,7 +119,7 @@ class StoredFormatTest {
         assertThat(cluster.write(MERCHANT, "POST /v1/refunds", "all", refund).outcome())
                 .isEqualTo("applied");
         cluster.control().down();
-        cluster.control().up();
+        new Startup(cluster.control()).up();
 
         assertThat(cluster.write(MERCHANT, "POST /v1/refunds", "more", refund).outcome())
                 .isEqualTo("not_applied");

@@ -3,9 +3,10 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Consoles;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
@@ -45,14 +46,14 @@ record Stores(TestCluster cluster) {
     }
 
     void start(int... indexes) {
-        control().start(IntStream.of(indexes).mapToObj(this::get).toList());
+        new Startup(control()).start(IntStream.of(indexes).mapToObj(this::get).toList());
     }
 
     /** They would bear witness to a rollback. */
     void restartCallers() {
         for (Tier tier : List.of(Tier.LEDGER, Tier.PRICING)) {
             control().kill(control().slots(tier));
-            control().start(control().slots(tier));
+            new Startup(control()).start(control().slots(tier));
         }
     }
 

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.cut.ArchiveCut;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Consoles;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
@@ -69,7 +71,7 @@ class StrandedSlotsTest extends CommandTest {
             Eventually.until("the sale to settle", () -> cluster.balance("merchant:" + seller) > earned);
 
             putBack(control, target);
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 2 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 2 has lost history");
             assertThatThrownBy(new Reshaping(control, withGroups(4), _ -> {})::run)
                     .hasMessageContaining("so no slots can move");
             tallowpay("accept-loss", "--dir", control.dir(), 2).ok();
@@ -80,7 +82,7 @@ class StrandedSlotsTest extends CommandTest {
             assertThat(buy(cluster, buyer, "last", seller, "vase").status()).isEqualTo(201);
             assertThat(buy(cluster, buyer, "too-many", seller, "vase").status()).isEqualTo(409);
             assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
-            control.up();
+            new Startup(control).up();
         }
     }
 
@@ -92,7 +94,7 @@ class StrandedSlotsTest extends CommandTest {
             checkOut(cluster, "first", false);
 
             putBack(control, growAfterCopying(control, 2, 0));
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 1 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 1 has lost history");
             // The control group's mark shows that the source has lost its move.
             assertThat(tallowpay("accept-loss", "--dir", control.dir(), 1).err())
                     .contains("store group 0 has lost history");
@@ -123,7 +125,7 @@ class StrandedSlotsTest extends CommandTest {
                         .toList();
             }
             invert(pieces);
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 0 has lost history");
 
             assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).err())
                     .contains("lost slots stay closed", "does not match its checksum");
@@ -167,7 +169,7 @@ class StrandedSlotsTest extends CommandTest {
             for (Path folder : left) {
                 Files.move(folder, dir.resolve("elsewhere-" + folder.getFileName()));
             }
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 0 has lost history");
 
             assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).ok())
                     .contains("on store group 0, come from the archive")
@@ -196,7 +198,7 @@ class StrandedSlotsTest extends CommandTest {
 
     @Test
     void slotsOfARemovedGroupWaitForOneOfItsFoldersAndComeBack() throws IOException {
-        try (TestCluster cluster = TestCluster.up(Cluster.init(dir.resolve("d"), withGroups(2)))) {
+        try (TestCluster cluster = TestCluster.up(Setup.init(dir.resolve("d"), withGroups(2)))) {
             Cluster control = cluster.control();
             List<Slot> staying = control.slots(Tier.STORE).subList(0, 3);
             List<Slot> removed = control.slots(Tier.STORE).subList(3, 6);
@@ -216,7 +218,7 @@ class StrandedSlotsTest extends CommandTest {
             for (int n = 0; n < removed.size(); n++) {
                 Files.move(control.dataDir(removed.get(n)), dir.resolve("elsewhere" + n));
             }
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 0 has lost history");
 
             assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).err())
                     .contains("2048 lost slots stay closed");
@@ -243,7 +245,7 @@ class StrandedSlotsTest extends CommandTest {
             Instant paid = Instant.now();
             Eventually.until("the archive to have it all", () -> hasCutAfter(archive, paid));
             putBack(control, control.slots(Tier.STORE));
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 0 has lost history");
 
             interruptACatchUp(control);
             assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).ok())
@@ -253,7 +255,7 @@ class StrandedSlotsTest extends CommandTest {
             checkOut(cluster, "first", true);
             checkOut(cluster, "second", false);
             assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
-            control.up();
+            new Startup(control).up();
         }
     }
 
@@ -270,11 +272,11 @@ class StrandedSlotsTest extends CommandTest {
             control.stop(stores);
             Folders.copy(data, dir.resolve("newest"));
             putBack(control, stores);
-            assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("Store group 0 has lost history");
             control.stop(last);
             Folders.delete(data);
             Files.move(dir.resolve("newest"), data);
-            control.start(last);
+            new Startup(control).start(last);
             awaitRole(control, last, "refused");
             awaitRole(control, stores, "leader");
 
@@ -304,7 +306,7 @@ class StrandedSlotsTest extends CommandTest {
             console.ask("catch-up", "halt");
         }
         control.kill(first);
-        control.start(first);
+        new Startup(control).start(first);
         awaitRole(control, first, "halted");
     }
 
@@ -349,7 +351,7 @@ class StrandedSlotsTest extends CommandTest {
         });
         assertThatThrownBy(interrupted::run).isInstanceOf(CancellationException.class);
         List<Slot> copied = control.slots(Tier.STORE).subList(3 * firstCopied, 3 * groups);
-        control.start(copied);
+        new Startup(control).start(copied);
         Eventually.until(
                 "the new group to begin",
                 () -> control.status(copied).stream()
@@ -364,7 +366,7 @@ class StrandedSlotsTest extends CommandTest {
         for (Slot store : stores) {
             Folders.copy(control.dataDir(store), dir.resolve(store.name()));
         }
-        control.up();
+        new Startup(control).up();
     }
 
     private void putBack(Cluster control, List<Slot> stores) throws IOException {

@@ -3,12 +3,14 @@ package dev.tallowpay.system;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.PortNumbers;
 import dev.tallowpay.cluster.layout.Ports;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.ApiClient;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,13 +47,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     static TestCluster up(Path dir, String topology) {
-        return up(Cluster.init(dir, Topology.load(topology)));
+        return up(Setup.init(dir, Topology.load(topology)));
     }
 
     static TestCluster up(Cluster cluster) {
         TestCluster running = new TestCluster(cluster);
         try {
-            cluster.up();
+            new Startup(cluster).up();
             running.portsBelow = Ports.keep(
                     new TreeSet<>(List.of(PortNumbers.used(cluster.view()).first() - 32)));
         } catch (RuntimeException e) {

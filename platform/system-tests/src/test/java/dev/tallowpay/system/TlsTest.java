@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,7 +78,8 @@ class TlsTest {
             control.stop(control.slots(Tier.GATEWAY));
             selfSigned("renewed");
             Files.copy(dir.resolve("renewed.pem"), dir.resolve("own.pem"), StandardCopyOption.REPLACE_EXISTING);
-            assertThatThrownBy(control::up).hasMessageContaining("own.key is not the key of the certificate");
+            assertThatThrownBy(new Startup(control)::up)
+                    .hasMessageContaining("own.key is not the key of the certificate");
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallowpay.cluster.remote.ApiClient;
+import dev.tallowpay.cluster.start.Startup;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.Span;
@@ -72,7 +73,7 @@ class TracingTest {
                             && received.stream().map(Received::span).anyMatch(failed));
 
             collector.stop(0);
-            running.control().up();
+            new Startup(running.control()).up();
             Eventually.until("a checkout without a collector", () -> checkOut(running, FAILING, "01") == 201);
         } finally {
             collector.stop(0);

@@ -1,6 +1,6 @@
 package dev.tallowpay.harness.drill;
 
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Checker;
 import dev.tallowpay.harness.check.Report;

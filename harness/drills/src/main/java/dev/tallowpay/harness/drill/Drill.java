@@ -1,8 +1,8 @@
 package dev.tallowpay.harness.drill;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.faults.PrivateNetwork;

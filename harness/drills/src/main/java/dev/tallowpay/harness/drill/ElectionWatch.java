@@ -1,7 +1,7 @@
 package dev.tallowpay.harness.drill;
 
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.NodeStatus;
 import dev.tallowpay.harness.faults.Fleet;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,12 +1,13 @@
 package dev.tallowpay.harness.drill;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.HandOut;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.history.Part;
@@ -29,7 +30,7 @@ record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
 
     static Placing alone(Topology topology, Path out) {
         Part part = new Part(out, 0);
-        return new Placing(Cluster.init(Stage.clusterDir(part), topology), part, 1, false);
+        return new Placing(Setup.init(Stage.clusterDir(part), topology), part, 1, false);
     }
 
     /** Works on a copy of the machine's cluster folder, which can therefore serve many drills. */

@@ -3,6 +3,7 @@ package dev.tallowpay.harness.drill;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tallowpay.cluster.launch.JvmCommand;
 import dev.tallowpay.cluster.training.Training;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.policies.HarnessSettings;
@@ -44,7 +45,7 @@ public final class RivalCaches {
 
     /** The flags that put a policy's own cache, if it has one, in place of the product's. */
     static List<String> flags(PolicyName policy, Tier tier) {
-        return folder(policy).filter(Files::isDirectory).map(caches -> Training.flagFor(caches, tier)).stream()
+        return folder(policy).filter(Files::isDirectory).map(caches -> JvmCommand.aotCacheFlag(caches, tier)).stream()
                 .toList();
     }
 

@@ -1,7 +1,7 @@
 package dev.tallowpay.harness.drill;
 
+import dev.tallowpay.cluster.admin.AdminClient;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.AdminClient;
 import java.util.Optional;
 
 /** One answer of a node's admin port, as a probe or a metrics server would get it. */

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.drill;
 
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.harness.faults.Fleet;
 import dev.tallowpay.harness.scenario.Scenario.Signals;
 import dev.tallowpay.harness.scenario.Scenario.Supervision;
@@ -48,7 +49,7 @@ final class Supervisor {
         }
         if (!failing.isEmpty()) {
             fleet.cluster().kill(failing);
-            fleet.cluster().start(failing);
+            new Startup(fleet.cluster()).start(failing);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.faults;
 
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Standbys;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.faults.ShimControl.Field;
 import java.io.IOException;
@@ -45,7 +46,7 @@ final class DiskFaults {
     /** A node may rightly exit when it cannot write; it is launched again when there is room. */
     Evidence fullDisk(List<Slot> nodes, Lifetime lifetime) throws InterruptedException {
         long refused = hold(nodes, Field.DISK_FULL, 1, Field.WRITES_REFUSED, lifetime);
-        fleet.cluster().start(nodes);
+        new Startup(fleet.cluster()).start(nodes);
         return Evidence.ofAny(refused, "writes failed with ENOSPC");
     }
 

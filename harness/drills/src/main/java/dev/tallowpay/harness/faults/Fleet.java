@@ -1,11 +1,12 @@
 package dev.tallowpay.harness.faults;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Launch;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -112,7 +113,7 @@ public final class Fleet implements AutoCloseable {
     public void resize(List<Slot> kept, List<Slot> removed) {
         kept.forEach(slot -> resized.put(slot, true));
         removed.forEach(slot -> resized.put(slot, false));
-        cluster.start(kept);
+        new Startup(cluster).start(kept);
         Signal.TERM.send(processes(removed));
     }
 

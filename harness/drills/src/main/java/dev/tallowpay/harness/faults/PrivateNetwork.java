@@ -2,7 +2,7 @@ package dev.tallowpay.harness.faults;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

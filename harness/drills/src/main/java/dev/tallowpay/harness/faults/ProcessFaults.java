@@ -1,9 +1,10 @@
 package dev.tallowpay.harness.faults;
 
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Standbys;
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.start.Startup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ final class ProcessFaults {
         lifetime.awaitEnd();
         List<Long> standbys = new Standbys(fleet.cluster().folder())
                 .list().stream().map(Standbys.Standby::pid).toList();
-        fleet.cluster().start(victims);
+        new Startup(fleet.cluster()).start(victims);
         long warm = fleet.processes(nodes).stream()
                 .filter(process -> standbys.contains(process.pid()))
                 .count();
@@ -94,7 +95,7 @@ final class ProcessFaults {
             List<Slot> node = List.of(nodes.get(i));
             restarted += fleet.processes(node).size();
             fleet.cluster().stop(node);
-            fleet.cluster().start(node);
+            new Startup(fleet.cluster()).start(node);
         }
         return Evidence.ofAll(restarted, nodes.size(), "processes drained and restarted");
     }

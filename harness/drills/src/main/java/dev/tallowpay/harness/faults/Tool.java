@@ -2,7 +2,7 @@ package dev.tallowpay.harness.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,7 +2,7 @@ package dev.tallowpay.harness.matrix;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Drill;

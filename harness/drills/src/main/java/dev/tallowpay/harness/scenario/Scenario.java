@@ -1,6 +1,6 @@
 package dev.tallowpay.harness.scenario;
 
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.history.Threshold;
 import dev.tallowpay.harness.load.Workload;

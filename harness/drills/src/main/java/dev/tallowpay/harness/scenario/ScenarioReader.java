@@ -2,9 +2,9 @@ package dev.tallowpay.harness.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.TierPlan;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.topology.TierPlan;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.cluster.yaml.Yaml;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;

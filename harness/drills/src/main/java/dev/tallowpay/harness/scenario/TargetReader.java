@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.scenario;
 
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.harness.faults.Target;
@@ -32,7 +33,7 @@ final class TargetReader {
                 oneOrMore(map, "tier", tier -> tier.asEnum(Tier.class)),
                 oneOrMore(map, "name", name -> known(name, Slot::name, "node")),
                 oneOrMore(map, "host", host -> known(host, slot -> slot.host().name(), "host")),
-                oneOrMore(map, "zone", zone -> zone.asInt(0, Slot.ZONES - 1)),
+                oneOrMore(map, "zone", zone -> zone.asInt(0, Host.ZONES - 1)),
                 oneOrMore(map, "group", group -> group.asInt(0, slots.getLast().group())),
                 map.optional("owner").map(TargetReader::owner),
                 map.optional("role").map(role -> role.asEnum(Target.Role.class)).orElse(Target.Role.ANY),

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PlacingTest {
     @Test
     void aDrillRefusesStoredDataUnlessItWasMadeForDrills(@TempDir Path root) throws IOException {
-        Cluster cluster = Cluster.init(root.resolve("cluster"), Topology.load("tiny"));
+        Cluster cluster = Setup.init(root.resolve("cluster"), Topology.load("tiny"));
         Path data = root.resolve("data");
         Files.createDirectories(data.resolve("state"));
         Files.createSymbolicLink(cluster.dataDir(cluster.slot("store-0")), data);

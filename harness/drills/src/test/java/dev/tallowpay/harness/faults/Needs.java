@@ -2,7 +2,7 @@ package dev.tallowpay.harness.faults;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;

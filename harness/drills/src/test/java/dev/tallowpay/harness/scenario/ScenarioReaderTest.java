@@ -3,7 +3,8 @@ package dev.tallowpay.harness.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.load.Arrivals;
@@ -87,10 +88,7 @@ class ScenarioReaderTest {
     void anOwnerSelectsTheGroupThatHoldsItsKeys() throws IOException {
         Scenario scenario = read(LOAD + "faults: [{kind: crash, target: {owner: 'shopper:zoë'}, at: 5s, for: ever}]");
 
-        assertThat(scenario.faults()
-                        .getFirst()
-                        .target()
-                        .candidates(scenario.topology().slots()))
+        assertThat(scenario.faults().getFirst().target().candidates(FirstLayout.slots(scenario.topology())))
                 .hasSize(3)
                 .extracting(Slot::group)
                 .containsOnly(new Placement(2).shardOf("shopper:zoë"));

@@ -1,16 +1,17 @@
 package dev.tallowpay.cluster.agent;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Embedding;
+import dev.tallowpay.cluster.Manifest;
+import dev.tallowpay.cluster.NodeConfigs;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.folder.Manifest;
 import dev.tallowpay.cluster.folder.SavedView;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.ControlDaemon;
-import dev.tallowpay.cluster.process.Launching;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.standby.StandbyKeeper;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.node.control.AgentProcess;
 import dev.tallowpay.node.control.ViewFolder;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
  * Speaks to the control group for each host that a folder plays. It keeps the folder's files current, and starts and stops
  * nodes as views say. One thread does all that waits for the folder or for a process.
  */
-public final class Agent implements AutoCloseable {
+public final class Agent implements Embedding.RunningAgent {
     private static final System.Logger LOG = System.getLogger(Agent.class.getName());
     private static final Duration REST = Duration.ofMillis(250);
 
@@ -57,19 +58,11 @@ public final class Agent implements AutoCloseable {
         return agent;
     }
 
-    public static boolean runsFor(Cluster cluster) {
-        return cluster.embedding()
-                .map(Embedding::hasAgent)
-                .orElseGet(() -> cluster.localAgent()
-                        .filter(agent -> cluster.pid(agent).isPresent())
-                        .isPresent());
-    }
-
     /** Starts the folder's agent, unless it runs or was stopped on purpose. */
     public static void ensure(Cluster cluster) {
         cluster.embedding()
                 .ifPresentOrElse(
-                        embedding -> embedding.startAgent(cluster),
+                        embedding -> embedding.startAgent(() -> start(cluster)),
                         () -> new Launching(cluster)
                                 .launchUnlessHeld(daemon -> daemon.name().equals(ControlDaemon.AGENT)));
     }

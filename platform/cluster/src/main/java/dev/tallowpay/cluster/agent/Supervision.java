@@ -1,16 +1,16 @@
 package dev.tallowpay.cluster.agent;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.NodeConfigs;
+import dev.tallowpay.cluster.admin.NodeStatus;
+import dev.tallowpay.cluster.certificates.Certificates;
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.launch.JvmCommand;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Holds;
-import dev.tallowpay.cluster.process.JvmCommand;
-import dev.tallowpay.cluster.process.Launching;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.process.Processes;
-import dev.tallowpay.cluster.remote.NodeStatus;
-import dev.tallowpay.cluster.secrets.Certificates;
 import dev.tallowpay.control.node.Launcher;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Node;

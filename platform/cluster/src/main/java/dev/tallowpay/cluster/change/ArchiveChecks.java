@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.Topology;
-import dev.tallowpay.cluster.TopologySource;
 import dev.tallowpay.cluster.layout.OwnHosts;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Consoles;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.cluster.topology.TopologySource;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.archive.ArchiveSettings;

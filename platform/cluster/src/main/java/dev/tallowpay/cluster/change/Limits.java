@@ -1,14 +1,14 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.PortNumbers;
 import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.cluster.remote.Consoles;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.RefusedException;

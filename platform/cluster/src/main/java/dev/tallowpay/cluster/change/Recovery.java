@@ -1,19 +1,19 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
-import dev.tallowpay.cluster.TopologyWriter;
-import dev.tallowpay.cluster.folder.Manifest;
+import dev.tallowpay.cluster.Manifest;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.TopologyFiles;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.TopologySpec;
-import dev.tallowpay.cluster.process.Launching;
-import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
+import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.cluster.topology.TopologyWriter;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Spec;
 import java.time.Duration;

@@ -1,10 +1,8 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
@@ -12,6 +10,8 @@ import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.plan.HostChooser;
 import dev.tallowpay.control.plan.Seats;
 import dev.tallowpay.control.state.Draft;

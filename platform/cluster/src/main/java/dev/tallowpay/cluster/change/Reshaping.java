@@ -1,18 +1,17 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.PortNumbers;
 import dev.tallowpay.cluster.layout.Ports;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.layout.TopologySpec;
-import dev.tallowpay.cluster.process.Launching;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.remote.Census;
 import dev.tallowpay.cluster.remote.Copies;
-import dev.tallowpay.cluster.secrets.Rehearsal;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.plan.Progress;
 import dev.tallowpay.control.plan.Specs;
 import dev.tallowpay.control.wire.ClusterState;

@@ -2,10 +2,10 @@ package dev.tallowpay.cluster.change;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.Privacy;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.KeyKind;
 import dev.tallowpay.control.wire.KeyRing;

@@ -1,20 +1,20 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Manifest;
+import dev.tallowpay.cluster.NodeConfigs;
 import dev.tallowpay.cluster.agent.Agent;
+import dev.tallowpay.cluster.certificates.Certificates;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.folder.Manifest;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.process.Holds;
-import dev.tallowpay.cluster.process.Launching;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.Census;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
-import dev.tallowpay.cluster.secrets.Certificates;
 import dev.tallowpay.control.admin.Admin;
 import dev.tallowpay.control.plan.Progress;
 import dev.tallowpay.control.wire.ClusterState;
@@ -105,7 +105,7 @@ final class Watch implements AutoCloseable {
     private void joinIfNew() {
         if ((cluster.host().isPresent() || cluster.folder().hasRunNodes())
                 && cluster.layout().agents().stream().anyMatch(cluster::isLocal)
-                && !Agent.runsFor(cluster)) {
+                && !cluster.agentRuns()) {
             cluster.host().ifPresent(cluster.folder()::setHost);
             if (cluster.topology().tls()) {
                 cluster.folder().whileLocked(() -> Certificates.provide(cluster.folder(), cluster.topology()));

@@ -3,7 +3,7 @@ package dev.tallowpay.cluster.cut;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.overload.Clock;

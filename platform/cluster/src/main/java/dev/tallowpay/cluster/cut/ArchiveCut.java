@@ -2,9 +2,9 @@ package dev.tallowpay.cluster.cut;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
-import dev.tallowpay.cluster.Blueprint;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.seed.Blueprint;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.store.backup.ArchivedCluster;
 import dev.tallowpay.store.backup.GroupRestore;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package dev.tallowpay.cluster.cut;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.cluster.Blueprint;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.remote.Neighbours;
+import dev.tallowpay.cluster.seed.Blueprint;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.cut.PinnedFile;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.cut;
 
-import dev.tallowpay.cluster.Blueprint;
+import dev.tallowpay.cluster.seed.Blueprint;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Privacy;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;

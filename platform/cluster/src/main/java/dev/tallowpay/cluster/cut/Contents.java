@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.cut;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import dev.tallowpay.cluster.Blueprint;
+import dev.tallowpay.cluster.seed.Blueprint;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

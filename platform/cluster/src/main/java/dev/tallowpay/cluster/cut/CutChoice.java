@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.cut;
 
 import dev.tallowpay.archive.ObjectStore;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.store.backup.ArchivedCluster;
 import dev.tallowpay.store.backup.ArchivedCut;

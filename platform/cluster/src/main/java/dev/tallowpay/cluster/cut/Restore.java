@@ -1,9 +1,9 @@
 package dev.tallowpay.cluster.cut;
 
-import dev.tallowpay.cluster.Seeding;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.folder.Privacy;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.seed.Seeding;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.gateway.auth.Issuer;
 import java.io.IOException;

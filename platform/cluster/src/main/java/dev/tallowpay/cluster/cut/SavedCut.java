@@ -1,8 +1,8 @@
 package dev.tallowpay.cluster.cut;
 
-import dev.tallowpay.cluster.Blueprint;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.seed.Blueprint;
+import dev.tallowpay.cluster.topology.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,10 +2,11 @@ package dev.tallowpay.cluster.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.node.control.WrappingKey;
@@ -69,6 +70,13 @@ public record Folder(Path dir) {
     /** Exists while a restore has not finished. */
     public Path restoring() {
         return dir.resolve("restoring");
+    }
+
+    /** Until a restore has finished, the folder may lack its topology, and must not be given another. */
+    public void requireNoRestore() {
+        if (Files.exists(restoring())) {
+            throw new InputException("the restore into " + dir() + " has not finished; run it again");
+        }
     }
 
     public Path clusterId() {

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.folder;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.UserState;
 import java.io.IOException;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * become a cluster on it, and that outlasts a folder which is replaced by an early copy.
  */
 public record HandOut(Folder folder) {
-    void name() {
+    public void name() {
         if (id().isEmpty()) {
             folder.write(file(), UUID.randomUUID() + "\n");
         }

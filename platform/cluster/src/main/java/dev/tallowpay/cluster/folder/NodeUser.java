@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.folder;
 
 import com.sun.security.auth.module.UnixSystem;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.folder;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;

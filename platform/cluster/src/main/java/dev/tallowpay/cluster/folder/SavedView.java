@@ -1,7 +1,6 @@
 package dev.tallowpay.cluster.folder;
 
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.control.io.CheckedFile;
 import dev.tallowpay.control.io.SavedFile;
 import dev.tallowpay.control.state.Keys;

@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.folder;
 
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.rpc.Tier;
@@ -86,12 +86,12 @@ public record TopologyFiles(Folder folder) {
         return next;
     }
 
-    void putEditInForce(Topology topology) {
+    public void putEditInForce(Topology topology) {
         write(topology, HEADING + specVersion() + EDITED);
     }
 
     /** Takes up a spec that was applied on any host. An edit of the one before would undo it, and so is set aside. */
-    void follow(ClusterState view) {
+    public void follow(ClusterState view) {
         if (view.getSpecVersion() > specVersion()) {
             takeUp(view);
         }

@@ -1,17 +1,17 @@
 package dev.tallowpay.cluster.host;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.NodeConfigs;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.OwnHosts;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Holds;
-import dev.tallowpay.cluster.process.Launching;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.process.Processes;
-import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.control.admin.NoAnswerException;

@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.host;
 
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.node.TlsContexts;
 import dev.tallowpay.node.config.Tls;

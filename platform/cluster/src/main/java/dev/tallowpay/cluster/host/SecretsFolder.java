@@ -1,9 +1,9 @@
 package dev.tallowpay.cluster.host;
 
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.folder.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

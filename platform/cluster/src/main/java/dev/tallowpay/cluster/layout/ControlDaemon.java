@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.topology.Host;
 import java.net.URI;
 
 /** A member of the control group, or a host's agent. No request passes through either. */

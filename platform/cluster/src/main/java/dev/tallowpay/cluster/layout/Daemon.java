@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.control.wire.Endpoint;
 import java.net.URI;
 

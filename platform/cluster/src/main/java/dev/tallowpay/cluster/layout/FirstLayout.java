@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.plan.HostChooser;
 import dev.tallowpay.control.state.Cluster;
@@ -37,6 +37,11 @@ public final class FirstLayout {
         } catch (RefusedException e) {
             throw new InputException(e);
         }
+    }
+
+    /** The slots that a cluster of this topology has. Their ports mean nothing until one is made. */
+    public static List<Slot> slots(Topology topology) {
+        return new Layout(of(topology, "", topology.basePort().orElse(Ports.LOWEST)), topology).slots();
     }
 
     /** Deals the nodes that hold no data to their hosts in turn. */

@@ -2,8 +2,8 @@ package dev.tallowpay.cluster.layout;
 
 import static dev.tallowpay.control.wire.Tier.CONTROL;
 
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.node.Contact;
 import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.wire.ClusterState;
@@ -173,7 +173,7 @@ public final class Layout {
         boolean enough = hosts.values().stream()
                         .filter(host -> host.tiers().contains(tier))
                         .count()
-                >= Slot.ZONES;
+                >= Host.ZONES;
         return enough
                 ? hosts.values().stream().map(Host::zone).distinct().sorted().toList()
                 : List.of();
@@ -187,7 +187,7 @@ public final class Layout {
                 tier,
                 node.getIndex(),
                 host,
-                zones.isEmpty() ? place % Slot.ZONES : zones.indexOf(host.zone()),
+                zones.isEmpty() ? place % Host.ZONES : zones.indexOf(host.zone()),
                 node.getSpare(),
                 node.hasSeat() ? node.getSeat().getGroup() : Slot.NO_GROUP,
                 node.getFolder(),

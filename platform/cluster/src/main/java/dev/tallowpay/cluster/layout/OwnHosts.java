@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.topology.Host;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Host;

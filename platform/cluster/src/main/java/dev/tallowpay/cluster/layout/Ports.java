@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;

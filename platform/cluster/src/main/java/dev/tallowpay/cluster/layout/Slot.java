@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.rpc.Tier;
 import java.net.URI;
 import java.util.Objects;
@@ -28,7 +28,6 @@ public record Slot(
         URI adminUrl,
         @Nullable URI publicUrl)
         implements Daemon {
-    public static final int ZONES = 3;
     public static final int NO_GROUP = -1;
 
     @Override

@@ -1,8 +1,8 @@
 package dev.tallowpay.cluster.layout;
 
-import dev.tallowpay.cluster.Resilience;
-import dev.tallowpay.cluster.TierPlan;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.topology.Resilience;
+import dev.tallowpay.cluster.topology.TierPlan;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Host;

@@ -1,18 +1,18 @@
 package dev.tallowpay.cluster.migrate;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Seeding;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.folder.EarlierRelease;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.HandOut;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.OwnHosts;
 import dev.tallowpay.cluster.layout.Ports;
 import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.cluster.process.Processes;
-import dev.tallowpay.cluster.secrets.Secrets;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.plan.MapImport;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
@@ -58,19 +58,7 @@ public record Migration(Folder folder) {
             "known-backups");
 
     public boolean isDue() {
-        return Files.exists(maps())
-                || (folder.initialised()
-                        && !folder.topologies().hasSpecVersion()
-                        && folder.view().orPlan().isEmpty()
-                        && (Files.exists(folder.manifest()) || folder.hasRunNodes()));
-    }
-
-    public void requireDone() {
-        if (isDue()) {
-            throw new InputException(
-                    folder.dir()
-                            + " is of an earlier release. Run 'down' on every host, and then this release's 'up' on every host");
-        }
+        return new EarlierRelease(folder).showsInFolder();
     }
 
     /** Does nothing to any other folder. */
@@ -92,9 +80,9 @@ public record Migration(Folder folder) {
     private void migrate(Consumer<String> notes) {
         if (folder.view().plan().isEmpty()) {
             if (new Processes(folder).anyRunning()) {
-                requireDone();
+                new EarlierRelease(folder).requireNone();
             }
-            Seeding.requireFinished(folder.dir());
+            folder.requireNoRestore();
             Topology settings = folder.topologies().inForce();
             OldMap map = OldMap.read(folder, maps()).orElseGet(() -> firstMap(settings));
             if (wasNeverStarted()) {
@@ -314,7 +302,7 @@ public record Migration(Folder folder) {
     }
 
     private Path maps() {
-        return file("map");
+        return new EarlierRelease(folder).maps();
     }
 
     private Path file(String name) {

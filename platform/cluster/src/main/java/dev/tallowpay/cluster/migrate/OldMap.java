@@ -2,11 +2,11 @@ package dev.tallowpay.cluster.migrate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.TierPlan;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.TierPlan;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.tallowpay.cluster.migrate;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Endpoint;

@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.migrate;
 
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.folder.TopologyFiles;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.OldFolder;
 import dev.tallowpay.node.KeyFiles;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.process;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.Daemon;
 import java.io.IOException;
@@ -13,7 +13,7 @@ public record Holds(Folder folder) {
         return Files.exists(mark(daemon));
     }
 
-    void add(Daemon daemon) {
+    public void add(Daemon daemon) {
         try {
             Files.write(mark(daemon), new byte[0]);
         } catch (IOException noRoom) {
@@ -21,7 +21,7 @@ public record Holds(Folder folder) {
         }
     }
 
-    void remove(Daemon daemon) {
+    public void remove(Daemon daemon) {
         try {
             Files.deleteIfExists(mark(daemon));
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package dev.tallowpay.cluster.process;
 
-import dev.tallowpay.node.Main;
 import java.util.List;
 import java.util.Map;
 
@@ -18,18 +17,18 @@ public record Launch(
         Map<String, String> environment,
         List<String> prefix,
         boolean detached) {
-    public static final Launch PRODUCTION = new Launch(Main.class.getName(), List.of(), Map.of(), List.of());
+    public static final Launch PRODUCTION = new Launch(MainClasses.NODE, List.of(), Map.of(), List.of());
 
     public Launch(String mainClass, List<String> jvmFlags, Map<String, String> environment, List<String> prefix) {
         this(mainClass, jvmFlags, environment, prefix, true);
     }
 
     /** For another program, which is to run in the same session and on the same cores. */
-    public Launch forMain(Class<?> main) {
-        return new Launch(main.getName(), List.of(), Map.of(), prefix, detached);
+    public Launch forMain(String main) {
+        return new Launch(main, List.of(), Map.of(), prefix, detached);
     }
 
-    Launch attached() {
+    public Launch attached() {
         return new Launch(mainClass, jvmFlags, environment, prefix, false);
     }
 }

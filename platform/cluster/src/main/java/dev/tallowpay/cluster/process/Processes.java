@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.process;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.Privacy;
 import dev.tallowpay.cluster.layout.Daemon;
@@ -88,7 +88,7 @@ public final class Processes {
     private List<ProcessId> all() {
         return ProcessHandle.allProcesses()
                 .flatMap(process -> ProcessId.of(process.pid()).stream())
-                .filter(id -> NodeConfigs.startsANode(id.commandIn(folder.dir())))
+                .filter(id -> startsANode(id.commandIn(folder.dir())))
                 .toList();
     }
 
@@ -102,12 +102,12 @@ public final class Processes {
                 .toList();
     }
 
-    void launch(Daemon daemon, ProcessBuilder command) {
+    public void launch(Daemon daemon, ProcessBuilder command) {
         launch(daemon.name(), command, folder.log(daemon), pidFile(daemon));
     }
 
     /** The process runs its command only once it has been recorded, so a command that is killed leaves none unknown. */
-    void launch(String name, ProcessBuilder command, Path log, Path pidFile) {
+    public void launch(String name, ProcessBuilder command, Path log, Path pidFile) {
         command.command(Stream.concat(GATE.stream(), command.command().stream()).toList())
                 .directory(folder.dir().toFile())
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
@@ -139,7 +139,7 @@ public final class Processes {
         Privacy.close(log);
     }
 
-    void record(Daemon daemon, long pid) {
+    public void record(Daemon daemon, long pid) {
         record(pidFile(daemon), pid);
     }
 
@@ -148,7 +148,7 @@ public final class Processes {
     }
 
     /** Waits for processes that someone has just killed, so that their slots are seen to be free. */
-    void awaitDying(Collection<? extends Daemon> daemons) {
+    public void awaitDying(Collection<? extends Daemon> daemons) {
         awaitExit(running(daemons).stream().filter(ProcessId::dying).toList(), KILL_LIMIT);
     }
 
@@ -207,5 +207,11 @@ public final class Processes {
 
     private Path pidFile(Daemon daemon) {
         return folder.run(daemon, SUFFIX);
+    }
+
+    /** Whether this is the command line of a node, of this release or an earlier, of an agent, or of a standby, which may be a node by now. */
+    private static boolean startsANode(List<String> command) {
+        return command.contains("-cp")
+                && command.getLast().matches("(?s).*/run/([a-z]+[-.][0-9.]+\\.properties|standbys/[^/]+)");
     }
 }

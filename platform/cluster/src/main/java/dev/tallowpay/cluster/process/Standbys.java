@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.process;
 
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.files.Folders;
@@ -91,7 +91,7 @@ public final class Standbys {
     }
 
     /** Those that can take a node's place at once. */
-    List<Standby> available() {
+    public List<Standby> available() {
         return list().stream()
                 .filter(Standby::isReady)
                 .filter(standby -> processes
@@ -102,7 +102,7 @@ public final class Standbys {
     }
 
     /** The node's configuration must have been written. */
-    void handOver(Standby standby, Slot slot) {
+    public void handOver(Standby standby, Slot slot) {
         processes.adopt(slot, standby.files().pidFile());
         delete(standby.files());
     }

@@ -1,5 +1,5 @@
 /**
- * Launches, finds and stops this machine's processes. Commands and the agent take turns by the folder's lock. A pid
- * alone may be another process's, so {@link ProcessId} confirms it before any signal.
+ * Finds, records and signals this machine's processes. A pid alone may be another process's, so {@link ProcessId}
+ * confirms it before any signal.
  */
 package dev.tallowpay.cluster.process;

@@ -1,10 +1,10 @@
 package dev.tallowpay.cluster.remote;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.control.leader.ForgottenMembers;
 import dev.tallowpay.control.plan.HostChooser;
 import dev.tallowpay.control.state.SeatPlacement;

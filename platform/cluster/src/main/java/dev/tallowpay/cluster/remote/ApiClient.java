@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.remote;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Slot;
 import java.io.IOException;
 import java.net.http.HttpClient;

@@ -2,6 +2,7 @@ package dev.tallowpay.cluster.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.rpc.Tier;

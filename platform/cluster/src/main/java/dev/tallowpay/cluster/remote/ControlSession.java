@@ -1,9 +1,9 @@
 package dev.tallowpay.cluster.remote;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.NodeConfigs;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.control.admin.Admin;
 import dev.tallowpay.control.admin.Bootstrap;
 import dev.tallowpay.control.io.SavedFile;

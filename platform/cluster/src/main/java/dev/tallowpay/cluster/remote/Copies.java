@@ -2,7 +2,8 @@ package dev.tallowpay.cluster.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.process.Processes;

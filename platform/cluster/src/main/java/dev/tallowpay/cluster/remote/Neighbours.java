@@ -1,12 +1,11 @@
 package dev.tallowpay.cluster.remote;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.agent.Agent;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.control.state.Views;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Endpoint;
@@ -40,7 +39,7 @@ public record Neighbours(Cluster cluster) {
     /** Cheap while an agent runs here, since that keeps the folder current. */
     public void catchUp() {
         cluster.reload();
-        if (!Agent.runsFor(cluster)) {
+        if (!cluster.agentRuns()) {
             refresh();
         }
     }

@@ -1,8 +1,8 @@
 package dev.tallowpay.cluster.standby;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.lang.management.ManagementFactory;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tallowpay.cluster.standby;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.launch.JvmCommand;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.JvmCommand;
 import dev.tallowpay.rpc.Tier;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster.standby;
 
+import dev.tallowpay.cluster.admin.AdminClient;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.rpc.Tier;
 import java.util.HashMap;
 import java.util.List;

@@ -1,16 +1,16 @@
 package dev.tallowpay.cluster.standby;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Manifest;
+import dev.tallowpay.cluster.NodeConfigs;
 import dev.tallowpay.cluster.folder.Folder;
-import dev.tallowpay.cluster.folder.Manifest;
 import dev.tallowpay.cluster.folder.Privacy;
+import dev.tallowpay.cluster.launch.JvmCommand;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.JvmCommand;
 import dev.tallowpay.cluster.process.Launch;
-import dev.tallowpay.cluster.process.NodeConfigs;
+import dev.tallowpay.cluster.process.MainClasses;
 import dev.tallowpay.cluster.process.Standbys;
 import dev.tallowpay.cluster.process.Standbys.Standby;
-import dev.tallowpay.cluster.training.RehearsalMain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +104,7 @@ public final class Rehearsals {
             standbys.launch(
                     node.tier(), command.fingerprint(node, launch), dir -> command.ofStandby(node, launch, dir));
         }
-        Launch launch = cluster.launchOf(nodes.getFirst()).forMain(RehearsalMain.class);
+        Launch launch = cluster.launchOf(nodes.getFirst()).forMain(MainClasses.REHEARSAL);
         standbys.launchRehearsal(dir -> command.ofRehearsal(launch, dir, onIdleCpu));
         Manifest.write(cluster);
         return true;

@@ -1,11 +1,11 @@
 package dev.tallowpay.cluster.standby;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Resilience;
-import dev.tallowpay.cluster.folder.Manifest;
+import dev.tallowpay.cluster.Manifest;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.process.Standbys;
+import dev.tallowpay.cluster.topology.Resilience;
 import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
 import java.util.List;

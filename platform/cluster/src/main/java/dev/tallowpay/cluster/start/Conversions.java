@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.start;
 
-import dev.tallowpay.cluster.remote.NodeStatus;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;

@@ -1,9 +1,9 @@
 package dev.tallowpay.cluster.start;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.admin.NodeStatus;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.remote.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;

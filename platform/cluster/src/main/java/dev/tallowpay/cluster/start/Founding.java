@@ -1,13 +1,13 @@
 package dev.tallowpay.cluster.start;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.HandOut;
+import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.remote.Neighbours;
-import dev.tallowpay.cluster.secrets.Secrets;
 import dev.tallowpay.control.admin.NoAnswerException;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;

@@ -1,15 +1,15 @@
 package dev.tallowpay.cluster.start;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.NodeConfigs;
+import dev.tallowpay.cluster.admin.NodeStatus;
+import dev.tallowpay.cluster.admin.NodeStatus.State;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.ApiClient;
 import dev.tallowpay.cluster.remote.Neighbours;
-import dev.tallowpay.cluster.remote.NodeStatus;
-import dev.tallowpay.cluster.remote.NodeStatus.State;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;

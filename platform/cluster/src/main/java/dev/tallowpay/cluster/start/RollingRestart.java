@@ -1,8 +1,8 @@
 package dev.tallowpay.cluster.start;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
@@ -55,7 +55,7 @@ public record RollingRestart(Cluster cluster, Consumer<String> notes) {
         notes.accept("Restarting " + daemon.name() + "...");
         cluster.folder().write(inProgress(), daemon.name());
         cluster.stop(List.of(daemon));
-        cluster.start(List.of(daemon));
+        new Startup(cluster).start(List.of(daemon));
         long deadline = System.nanoTime() + START_LIMIT.toNanos();
         while (!notReady(List.of(daemon)).isEmpty()) {
             Readiness.requireRunning(cluster, List.of(daemon));

@@ -2,23 +2,21 @@ package dev.tallowpay.cluster.start;
 
 import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Resilience;
-import dev.tallowpay.cluster.Seeding;
+import dev.tallowpay.cluster.Manifest;
 import dev.tallowpay.cluster.agent.Agent;
 import dev.tallowpay.cluster.change.Reshaping;
-import dev.tallowpay.cluster.folder.Manifest;
-import dev.tallowpay.cluster.folder.Relocation;
+import dev.tallowpay.cluster.error.ClusterException;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Ports;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Holds;
-import dev.tallowpay.cluster.process.Launching;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.standby.Rehearsals;
+import dev.tallowpay.cluster.topology.Resilience;
 import dev.tallowpay.node.control.KeptView;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import java.time.Duration;
@@ -47,6 +45,11 @@ public final class Startup {
     private final Launching launching;
     private final Set<Integer> launched = new HashSet<>();
     private long deadline = System.nanoTime() + LIMIT.toNanos();
+
+    /** One that says nothing while it waits. */
+    public Startup(Cluster cluster) {
+        this(cluster, _ -> {});
+    }
 
     public Startup(Cluster cluster, Consumer<String> notes) {
         this.cluster = cluster;
@@ -164,7 +167,7 @@ public final class Startup {
 
     /** Returns whether that was all. The caller holds the folder's lock. */
     private boolean launchWhatCanRun(Predicate<Daemon> chosen) {
-        Seeding.requireFinished(cluster.dir());
+        cluster.folder().requireNoRestore();
         cluster.reload();
         if (!cluster.view().hasIdentity() && cluster.layout().agents().stream().allMatch(cluster::isLocal)) {
             new Founding(cluster).alone();

@@ -1,19 +1,20 @@
 package dev.tallowpay.cluster.training;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.NodeConfigs;
+import dev.tallowpay.cluster.admin.AdminClient;
+import dev.tallowpay.cluster.admin.NodeStatus;
 import dev.tallowpay.cluster.agent.Agent;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.HandOut;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Launch;
-import dev.tallowpay.cluster.process.NodeConfigs;
 import dev.tallowpay.cluster.process.Standbys;
 import dev.tallowpay.cluster.process.Standbys.Standby;
-import dev.tallowpay.cluster.remote.AdminClient;
-import dev.tallowpay.cluster.remote.NodeStatus;
 import dev.tallowpay.cluster.start.Founding;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.node.Assembly;
 import dev.tallowpay.node.RehearsalNode;
 import dev.tallowpay.node.standby.StandbyFolder;
@@ -55,7 +56,7 @@ final class RehearsalCluster {
         List<Standby> cold =
                 standbys.list().stream().filter(standby -> !standby.isReady()).toList();
         Path topology = Files.writeString(dir.resolve("rehearsal.yaml"), topology(cold, real));
-        cluster = Cluster.init(dir.resolve("cluster"), Topology.load(topology.toString()))
+        cluster = Setup.init(dir.resolve("cluster"), Topology.load(topology.toString()))
                 .launching(_ -> Launch.PRODUCTION);
         new HandOut(cluster.folder()).forget();
         cluster.folder().whileLocked(new Founding(cluster)::alone);

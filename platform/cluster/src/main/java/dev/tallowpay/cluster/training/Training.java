@@ -1,13 +1,15 @@
 package dev.tallowpay.cluster.training;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.launch.JvmCommand;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.JvmCommand;
 import dev.tallowpay.cluster.process.Launch;
 import dev.tallowpay.cluster.process.Processes;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.Main;
 import dev.tallowpay.rpc.Tier;
@@ -67,7 +69,7 @@ public final class Training {
         this.mainClass = mainClass;
         this.jvmFlags = jvmFlags;
         this.caches = caches;
-        this.cluster = Cluster.init(dir, topology()).launching(this::launch);
+        this.cluster = Setup.init(dir, topology()).launching(this::launch);
     }
 
     /** Takes the path of the folder of caches to make; for nodes other than the product's, also their main class and flags. */
@@ -104,11 +106,6 @@ public final class Training {
                 : Optional.of(Path.of(folder)).filter(Files::isDirectory);
     }
 
-    /** The flag that starts a node from the given folder of caches. */
-    public static String flagFor(Path caches, Tier tier) {
-        return "-XX:AOTCache=" + JvmCommand.aotCache(caches, tier);
-    }
-
     /** Every node has a neighbour and the shard another to settle with. A spare stays down once it is killed. */
     private static Topology topology() {
         Topology topology = Topology.load("small");
@@ -129,9 +126,9 @@ public final class Training {
 
     private void run(Consumer<Path> guest) throws IOException, InterruptedException {
         recorders.addAll(List.of("gateway-0", "pricing-0", "ledger-0"));
-        cluster.up();
+        new Startup(cluster).up();
         guest.accept(cluster.dir());
-        cluster.start(slots("pricing-1", "ledger-1"));
+        new Startup(cluster).start(slots("pricing-1", "ledger-1"));
         try (Visitors visitors = new Visitors(cluster, slots("gateway-0"), Set.of(0))) {
             visitors.come(VISITS_BEFORE);
             visitors.comeDuring(this::crash, VISITS_AFTER);
@@ -145,7 +142,7 @@ public final class Training {
         LockSupport.parkNanos(STALL.toNanos());
         cluster.kill(slots("store-0"));
         recorders.add("store-0");
-        cluster.up();
+        new Startup(cluster).up();
     }
 
     /** A JVM writes its cache as it exits. */

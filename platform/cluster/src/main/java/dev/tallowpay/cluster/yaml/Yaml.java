@@ -2,7 +2,7 @@ package dev.tallowpay.cluster.yaml;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.yaml;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.util.Map;
 import java.util.Optional;
 

@@ -1,6 +1,6 @@
 package dev.tallowpay.cluster.yaml;
 
-import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.error.InputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

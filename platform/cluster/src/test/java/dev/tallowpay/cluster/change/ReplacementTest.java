@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Founded;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ class ReplacementTest {
     void anEditThatOnlyAddsTheHostBecomesTheTopology(@TempDir Path dir) throws IOException {
         String rest = ", b: 127.0.0.3, c: 127.0.0.4}, name: prod}";
         Path first = Files.writeString(dir.resolve("t.yaml"), TOPOLOGY + rest);
-        Cluster cluster = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(first.toString())));
+        Cluster cluster = Founded.from(Setup.init(dir.resolve("prod"), Topology.load(first.toString())));
         Files.writeString(cluster.dir().resolve("topology.yaml"), TOPOLOGY + ", d: 127.0.0.5" + rest);
         Topology edit = cluster.folder().topologies().wanted();
 
@@ -34,7 +35,7 @@ class ReplacementTest {
     @Test
     void aHostThatWasAddedIsKnownEvenIfTheCommandDiedBeforeItWroteTheTopology(@TempDir Path dir) throws IOException {
         Path first = Files.writeString(dir.resolve("t.yaml"), TOPOLOGY + ", b: 127.0.0.3, c: 127.0.0.4}}");
-        Cluster cluster = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(first.toString())));
+        Cluster cluster = Founded.from(Setup.init(dir.resolve("prod"), Topology.load(first.toString())));
         ClusterState before = cluster.view();
         cluster.learn(before.toBuilder()
                 .setVersion(before.getVersion() + 1)
@@ -51,7 +52,7 @@ class ReplacementTest {
     @Test
     void itAddsNoSecondStoreHost(@TempDir Path dir) throws IOException {
         Path first = Files.writeString(dir.resolve("t.yaml"), TOPOLOGY + "}}");
-        Cluster cluster = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(first.toString())));
+        Cluster cluster = Founded.from(Setup.init(dir.resolve("prod"), Topology.load(first.toString())));
         Files.writeString(cluster.dir().resolve("topology.yaml"), TOPOLOGY + ", b: 127.0.0.3, c: 127.0.0.4}}");
 
         assertThatThrownBy(() -> new Replacement(cluster, false, _ -> {}).run(List.of("store-1"), Optional.of("b")))

@@ -3,7 +3,7 @@ package dev.tallowpay.cluster.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallowpay.cluster.Blueprint;
+import dev.tallowpay.cluster.seed.Blueprint;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ class LostHoldsTest {
         Path topology = Files.writeString(
                 dir.resolve("t.yaml"),
                 "{base_port: 20000, gateway: {nodes: 1}, pricing: {nodes: 1}, ledger: {nodes: 1}, store: {nodes: 3}}");
-        cluster = Cluster.init(dir.resolve("cluster"), Topology.load(topology.toString()));
+        cluster = Setup.init(dir.resolve("cluster"), Topology.load(topology.toString()));
     }
 
     @ParameterizedTest

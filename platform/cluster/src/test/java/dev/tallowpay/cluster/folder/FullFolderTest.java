@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.Founded;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Launch;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.SmallDisk;
 import dev.tallowpay.node.config.NodeConfig;
 import java.io.IOException;
@@ -31,13 +33,13 @@ class FullFolderTest {
     }
 
     public static void main(String[] args) throws IOException {
-        Cluster made = Founded.from(Cluster.init(Path.of(args[0], "cluster"), Topology.load("tiny")));
+        Cluster made = Founded.from(Setup.init(Path.of(args[0], "cluster"), Topology.load("tiny")));
         Slot store = made.slot("store-1");
         Launch idle = new Launch("Unused", List.of(), Map.of(), List.of("sh", "-c", "exec sleep 600"));
         Cluster cluster = made.asHost(store.host().name()).launching(_ -> idle);
         Folder folder = new Folder(cluster.dir());
         try {
-            cluster.start(List.of(store));
+            new Startup(cluster).start(List.of(store));
             long first = cluster.pid(store).orElseThrow();
             cluster.kill(List.of(store));
             // It now has less room than the next one needs.
@@ -46,8 +48,8 @@ class FullFolderTest {
                     .hasMessageContaining("No space left");
 
             // As `up` does first.
-            Cluster.init(cluster.dir(), cluster.folder().topologies().wanted());
-            cluster.start(List.of(store));
+            Setup.init(cluster.dir(), cluster.folder().topologies().wanted());
+            new Startup(cluster).start(List.of(store));
 
             long second = cluster.pid(store).orElseThrow();
             assertThat(second).isNotEqualTo(first);

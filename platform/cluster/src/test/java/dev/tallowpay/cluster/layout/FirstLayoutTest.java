@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Resilience;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Resilience;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.node.config.SharedSettings;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -77,7 +78,7 @@ class FirstLayoutTest {
     }
 
     private Cluster init(String text) throws IOException {
-        return Cluster.init(
+        return Setup.init(
                 dir.resolve("d"),
                 Topology.load(Files.writeString(dir.resolve("t.yaml"), text).toString()));
     }

@@ -2,7 +2,7 @@ package dev.tallowpay.cluster.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.topology.Host;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Host;
-import dev.tallowpay.cluster.TierPlan;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.Ports;
+import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.TierPlan;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.OldFolder;
 import dev.tallowpay.files.Folders;

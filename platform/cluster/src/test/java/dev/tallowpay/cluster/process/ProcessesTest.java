@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.Founded;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +27,7 @@ class ProcessesTest {
 
     @Test
     void aProcessThatCouldNotBeRecordedNeverBecomesANode() throws IOException {
-        Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
+        Cluster cluster = Setup.init(dir, Topology.load("tiny"));
         Files.createDirectories(
                 cluster.folder().run(cluster.slot("store-0"), ".pid").resolve("in-the-way"));
         Processes processes = new Processes(new Folder(dir));
@@ -41,7 +43,7 @@ class ProcessesTest {
 
     @Test
     void aStrangerWithARecycledPidIsLeftAlone() throws IOException {
-        Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
+        Cluster cluster = Setup.init(dir, Topology.load("tiny"));
         Slot slot = cluster.slot("store-0");
         Path pidFile = cluster.folder().run(slot, ".pid");
         Process stranger =
@@ -91,7 +93,7 @@ class ProcessesTest {
     }
 
     private Cluster idle() {
-        return Founded.from(Cluster.init(dir, Topology.load("tiny")))
+        return Founded.from(Setup.init(dir, Topology.load("tiny")))
                 .launching(_ -> new Launch("Unused", List.of(), Map.of(), List.of("sh", "-c", "exec sleep 600")));
     }
 }

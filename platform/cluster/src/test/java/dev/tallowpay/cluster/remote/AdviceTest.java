@@ -2,9 +2,9 @@ package dev.tallowpay.cluster.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Founded;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Response;
 import java.io.IOException;
@@ -22,7 +22,7 @@ class AdviceTest {
                   a: {address: 127.0.0.2, zone: x}, b: {address: 127.0.0.3, zone: y},
                   c: {address: 127.0.0.4, zone: z}, d: {address: 127.0.0.5, zone: x}}}
                 """);
-        ClusterState view = Founded.from(Cluster.init(dir.resolve("prod"), Topology.load(topology.toString())))
+        ClusterState view = Founded.from(Setup.init(dir.resolve("prod"), Topology.load(topology.toString())))
                 .view();
         Response.Builder status = Response.newBuilder().setState(view);
         List.of("a", "c", "d").forEach(host -> status.addHeardBuilder().setHost(host));

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CheckupTest {
-    private final List<Slot> slots =
-            Topology.load("tiny").withNodes(Map.of(Tier.STORE, 6)).slots();
+    private final List<Slot> slots = FirstLayout.slots(Topology.load("tiny").withNodes(Map.of(Tier.STORE, 6)));
     private final Map<Slot, ObjectNode> answers = new HashMap<>();
 
     @BeforeEach

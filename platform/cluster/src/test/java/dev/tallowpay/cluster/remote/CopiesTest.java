@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Founded;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.Launching;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.FolderMark;
 import java.io.IOException;
@@ -25,7 +26,7 @@ class CopiesTest {
 
     @Test
     void aNodeInAnotherContainerIsTheFoldersOwnAndNotItsCopys() throws IOException {
-        Cluster cluster = Founded.from(Cluster.init(dir.resolve("d"), Topology.load("tiny")));
+        Cluster cluster = Founded.from(Setup.init(dir.resolve("d"), Topology.load("tiny")));
         Slot running = cluster.slot("store-0");
 
         Folders.copy(cluster.dir(), dir.resolve("copy"));

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class HeadroomTest {
     }
 
     private ObjectNode ran(String name, int loopPercent, int hostPercent) {
-        Slot slot = Topology.load("tiny").slots().stream()
+        Slot slot = FirstLayout.slots(Topology.load("tiny")).stream()
                 .filter(node -> node.name().equals(name))
                 .findAny()
                 .orElseThrow();

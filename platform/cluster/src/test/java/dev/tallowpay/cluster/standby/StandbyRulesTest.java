@@ -2,8 +2,9 @@ package dev.tallowpay.cluster.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,9 @@ class StandbyRulesTest {
     private static List<Tier> allowed(String name, double memoryGib) {
         Topology topology = Topology.load(name);
         return new Allowance((long) (memoryGib * (1 << 30)))
-                .choose(topology.slots(), topology).stream().map(Slot::tier).toList();
+                .choose(FirstLayout.slots(topology), topology).stream()
+                        .map(Slot::tier)
+                        .toList();
     }
 
     @Test
@@ -41,7 +44,7 @@ class StandbyRulesTest {
     })
     void aMachineIsBusyIfANodeOrACoreIs(String name, int cores, double perS, boolean busy) {
         Topology topology = Topology.load(name);
-        List<Tier> nodes = topology.slots().stream().map(Slot::tier).toList();
+        List<Tier> nodes = FirstLayout.slots(topology).stream().map(Slot::tier).toList();
 
         assertThat(Demand.isBusy(nodes, tier -> perS / topology.tier(tier).nodes(), cores))
                 .isEqualTo(busy);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.folder.HandOut;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,7 +68,7 @@ class FoundingPermitTest {
     private Cluster init(String keys, Instant at) throws IOException {
         Path topology = Files.writeString(
                 dir.resolve("t.yaml"), "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 1100" + keys + "}");
-        Cluster cluster = Cluster.init(dir.resolve("first"), Topology.load(topology.toString()));
+        Cluster cluster = Setup.init(dir.resolve("first"), Topology.load(topology.toString()));
         new HandOut(cluster.folder()).issue(at);
         return cluster;
     }

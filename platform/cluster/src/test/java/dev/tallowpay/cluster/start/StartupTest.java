@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Founded;
-import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +27,6 @@ class StartupTest {
                 dir.resolve("t.yaml"),
                 "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 1100, archive: {url: %s, keep_days: %s}}"
                         .formatted(url, days));
-        return Cluster.init(dir.resolve("prod"), Topology.load(file.toString()));
+        return Setup.init(dir.resolve("prod"), Topology.load(file.toString()));
     }
 }

@@ -1,0 +1,71 @@
+package dev.tallowpay.cluster.seed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.start.Setup;
+import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.files.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One cut is restored twice, into copies of one folder from {@code init}. */
+class SeedingTest {
+    private static final String HOSTS = ", hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void eachRestoreOfAWholeClusterIsAnotherCluster() throws IOException {
+        Blueprint saved = init("");
+
+        assertThat(restore(saved, "real", Optional.empty())).isNotEqualTo(restore(saved, "trial", Optional.empty()));
+    }
+
+    @Test
+    void theHostsOfOneRestoreAgree() throws IOException {
+        Blueprint saved = init(HOSTS);
+
+        assertThat(restore(saved, "a", Optional.of("a"))).isEqualTo(restore(saved, "b", Optional.of("b")));
+    }
+
+    @Test
+    void anIdentityThatHasRunIsNotRestoredAgain() throws IOException {
+        Path clusters = Files.createDirectories(dir.resolve("archive/clusters"));
+        Blueprint saved = init(HOSTS + ", archive: " + dir.resolve("archive"));
+        Files.createFile(clusters.resolve(HexFormat.of().toHexDigits(restore(saved, "trial", Optional.of("a")))));
+
+        assertThatThrownBy(() -> restore(saved, "real", Optional.of("a")))
+                .hasMessageContaining("'init' an empty folder");
+        assertThatThrownBy(() -> new Folder(dir.resolve("real")).requireNoRestore())
+                .isInstanceOf(InputException.class);
+    }
+
+    @Test
+    void anArchiveThatIsGoneStopsNoRestore() throws IOException {
+        assertThat(restore(init(HOSTS + ", archive: " + dir.resolve("gone")), "real", Optional.of("a")))
+                .isNotZero();
+    }
+
+    private Blueprint init(String keys) throws IOException {
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"), "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 1100" + keys + "}");
+        return Blueprint.of(Setup.init(dir.resolve("kit"), Topology.load(topology.toString())));
+    }
+
+    private long restore(Blueprint saved, String name, Optional<String> host) throws IOException {
+        Folders.copy(dir.resolve("kit"), dir.resolve(name));
+        try (Seeding seeding = Seeding.begin(dir.resolve(name), saved, "cut", Instant.EPOCH, host)) {
+            return seeding.cluster().view().getIdentity().getCluster();
+        }
+    }
+}

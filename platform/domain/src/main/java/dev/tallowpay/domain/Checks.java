@@ -37,6 +37,21 @@ final class Checks {
         return id("merchant", line.getMerchant()).sku(line.getSku());
     }
 
+    Checks product(ProductRef product) {
+        return sku(product.getSku());
+    }
+
+    Checks addition(CartLine line) {
+        return product(line).quantity(line.getQuantity());
+    }
+
+    Checks subject(String subject) {
+        Party party = Party.of(subject);
+        return party == null
+                ? fail("the subject must be shopper:ID, merchant:ID or operator:ID")
+                : id("the subject's id", party.id(subject));
+    }
+
     Checks basket(Basket basket) {
         id("merchant", basket.getMerchant()).range("the number of items", basket.getItemsCount(), 1, Limits.MAX_LINES);
         for (Item item : basket.getItemsList()) {
@@ -84,6 +99,14 @@ final class Checks {
         return this;
     }
 
+    Checks order(OrderRef order) {
+        return orderId(order.getOrderId());
+    }
+
+    Checks capture(Capture capture) {
+        return orderId(capture.getOrderId()).amount("amount", capture.getAmount());
+    }
+
     Checks funding(Funding funding) {
         return orderId(funding.getOrderId()).reference(funding.getReference());
     }
@@ -112,7 +135,11 @@ final class Checks {
         return range("after", page.getAfter(), 0, 1L << 53).limit(page.getLimit());
     }
 
-    Checks limit(int value) {
+    Checks page(ProductPage page) {
+        return limit(page.getLimit());
+    }
+
+    private Checks limit(int value) {
         return range("limit", value, 1, Limits.MAX_PAGE);
     }
 

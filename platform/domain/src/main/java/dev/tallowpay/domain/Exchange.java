@@ -181,9 +181,10 @@ public record Exchange(
             // Not OVERLOADED: the shard still has room for other callers.
             case BACKLOGGED -> refuse(Cause.UNFAIR);
             case COLD -> {
-                switch (view.operationCase()) {
-                    case REFUND, CAPTURE, VOID_HOLD, FUND -> answer(Rejection.Reason.ARCHIVE_UNAVAILABLE);
-                    default -> refuse(Cause.UNFAIR);
+                if (Operation.of(view.operationCase()).changesAnOrder()) {
+                    answer(Rejection.Reason.ARCHIVE_UNAVAILABLE);
+                } else {
+                    refuse(Cause.UNFAIR);
                 }
             }
             case RESERVATION_FENCED, KEY_RESERVING, STOCK_UNAVAILABLE -> answer(Rejection.Reason.PRICES_UNAVAILABLE);

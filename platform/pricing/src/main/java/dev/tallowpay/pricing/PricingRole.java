@@ -67,6 +67,7 @@ public final class PricingRole implements Role {
         }
     }
 
+    /** What needs no prices and no cart is the ledger's. */
     private void handle(Exchange exchange) {
         Request.OperationCase operation = exchange.view().operationCase();
         switch (operation) {
@@ -81,25 +82,9 @@ public final class PricingRole implements Role {
             case ADD_TO_CART -> carts.add(exchange);
             case REMOVE_FROM_CART -> Carts.remove(exchange);
             case READ_CART -> Carts.read(exchange);
-            case BARRED_CHECKOUT,
-                    FUND,
-                    REFUND,
-                    CAPTURE,
-                    VOID_HOLD,
-                    TOP_UP,
-                    REVOKE,
-                    PAYOUT,
-                    READ_ACCOUNT,
-                    READ_ORDER,
-                    LIST_ORDERS,
-                    LIST_EVENTS,
-                    WATCH,
-                    READ_ANY_ORDER,
-                    READ_FEED,
-                    LOOK_UP_KEY,
-                    CLOSE_KEY -> ledger.call(exchange.call(), exchange.done());
             case PRICED_CHECKOUT, OPERATION_NOT_SET ->
                 throw new IllegalStateException("not a caller's operation: " + operation);
+            default -> ledger.call(exchange.call(), exchange.done());
         }
     }
 

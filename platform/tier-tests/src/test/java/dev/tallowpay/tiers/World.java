@@ -3,6 +3,7 @@ package dev.tallowpay.tiers;
 import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.domain.FeedReaders;
+import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.Response;
@@ -225,8 +226,8 @@ final class World implements AutoCloseable {
                 .setFingerprint(Requests.fingerprint(request))
                 .build()
                 .toByteArray();
-        CallContext context =
-                CallContext.of(Requests.flow(request.getOperationCase()), Deadline.after(budget, time), Trace.NONE);
+        CallContext context = CallContext.of(
+                Operation.of(request.getOperationCase()).flow(), Deadline.after(budget, time), Trace.NONE);
         network.call(
                 gateway,
                 pricing.get(pricingNode).host(),

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
@@ -116,7 +117,7 @@ final class AttemptReader {
 
     private static long intention(Inbound inbound, Target target, long caller, @Nullable String key) throws BadRequest {
         if (target.route() == Route.CLOSE_KEY) {
-            return ~Hashes.extend(caller, Operations.keyIn(target));
+            return ~Hashes.extend(caller, OperationReader.keyIn(target));
         }
         return key != null
                 ? Hashes.extend(caller, key)
@@ -126,19 +127,17 @@ final class AttemptReader {
     Attempt read(Opened opened, String requestId) throws BadRequest {
         Draft draft = opened.draft();
         Request built = draft == null
-                ? Operations.read(opened.target(), opened.inbound().body())
+                ? OperationReader.read(opened.target(), opened.inbound().body())
                 : Request.newBuilder().setQuote(draft.offer().getBasket()).build();
         if (built.hasReadOrder() && Party.of(opened.subject()) == Party.OPERATOR) {
             built = Request.newBuilder().setReadAnyOrder(built.getReadOrder()).build();
         }
-        if (built.hasFund()
-                || built.hasRevoke()
-                || built.hasShowProduct()
-                || built.getCheckout().getClearBought()) {
+        features.require(Operation.of(built.getOperationCase()).format(), "this request");
+        if (built.getCheckout().getClearBought()) {
             features.require(Features.MARKETPLACE, "this request");
         }
-        Operation asked = Operation.of(built);
-        Operation sent = built.hasCheckout() && offers.concern(built.getCheckout())
+        Payload asked = Payload.of(built);
+        Payload sent = built.hasCheckout() && offers.concern(built.getCheckout())
                 ? offers.inPlaceOf(built.getCheckout(), opened.subject(), requireNonNull(opened.key()))
                 : asked;
         String merchant = sent.merchant();

@@ -1,9 +1,10 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.domain.Requests;
+
 /** Which parts of the API the cluster's view has put in force. The gateway's loop changes it, and every loop reads it. */
 public final class Features {
-    /** The storage format that came with offers, the feed and revocations. */
-    public static final int MARKETPLACE = 7;
+    public static final int MARKETPLACE = Requests.MARKETPLACE_FORMAT;
 
     private volatile int format = Integer.MAX_VALUE;
     private volatile boolean requiresOffers;

@@ -39,7 +39,7 @@ final class OfferedCheckouts {
         return !asked.getOffer().isEmpty() || features.requiresOffers();
     }
 
-    Operation inPlaceOf(Checkout asked, String subject, String key) throws BadRequest {
+    Payload inPlaceOf(Checkout asked, String subject, String key) throws BadRequest {
         if (asked.getOffer().isEmpty()) {
             if (!features.has(Features.MARKETPLACE)) {
                 throw Problem.OFFER_REQUIRED.because(NEEDS_OFFER);
@@ -58,7 +58,7 @@ final class OfferedCheckouts {
     }
 
     /** A gateway has written and checked this {@link SignedOffer}, so its parts are passed on where they lie. */
-    private Operation underTermsOf(Span offer, Checkout asked, String shopper, String key) throws BadRequest {
+    private Payload underTermsOf(Span offer, Checkout asked, String shopper, String key) throws BadRequest {
         if (!FieldReader.spanOf(offer, SignedOffer.SHOPPER_FIELD_NUMBER).hasBytesOf(Span.of(shopper))) {
             throw Problem.INVALID_OFFER.because("the offer is another shopper's");
         }
@@ -78,14 +78,14 @@ final class OfferedCheckouts {
         for (var item = new FieldReader(basket); item.seek(Basket.ITEMS_FIELD_NUMBER); ) {
             lines++;
         }
-        return new Operation(
+        return new Payload(
                 writer.end().finish(),
                 FieldReader.spanOf(basket, Basket.MERCHANT_FIELD_NUMBER).text(),
                 lines);
     }
 
     /** Its key may have been retired. Only the very text that paid has the key's fingerprint, so a false one gains nothing. */
-    private static Operation replayOf(byte[] unproven, String shopper, String key) throws BadRequest {
+    private static Payload replayOf(byte[] unproven, String shopper, String key) throws BadRequest {
         SignedOffer offer;
         try {
             offer = SignedOffer.parseFrom(unproven);
@@ -98,8 +98,8 @@ final class OfferedCheckouts {
         return barred(offer.getBasket().getMerchant(), offer.getTerms().getTotal(), Rejection.Reason.INVALID_OFFER);
     }
 
-    private static Operation barred(String merchant, long total, Rejection.Reason reason) {
-        return Operation.of(Request.newBuilder()
+    private static Payload barred(String merchant, long total, Rejection.Reason reason) {
+        return Payload.of(Request.newBuilder()
                 .setBarredCheckout(BarredCheckout.newBuilder()
                         .setMerchant(merchant)
                         .setTotal(total)

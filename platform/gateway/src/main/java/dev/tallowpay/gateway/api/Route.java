@@ -1,8 +1,8 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request.OperationCase;
-import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.rpc.Flow;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The operations of the API, and where each is found. */
+/** The endpoints of the API: where each is found, and its {@link Operation}. */
 enum Route {
     CHECKOUT("POST", "/v1/checkouts", OperationCase.CHECKOUT),
     QUOTE("POST", "/v1/quotes", OperationCase.QUOTE),
@@ -52,7 +52,9 @@ enum Route {
 
     final String method;
     final String template;
-    final OperationCase operation;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Nothing changes a row once the table is made.
+    private final Operation operation;
 
     /** The names that its query may have. */
     @SuppressWarnings("ImmutableEnumChecker")
@@ -65,10 +67,10 @@ enum Route {
     Route(String method, String template, OperationCase operation, String... parameters) {
         this.method = method;
         this.template = template;
-        this.operation = operation;
+        this.operation = Operation.of(operation);
         this.parameters = List.of(parameters);
-        this.flow = Requests.flow(operation);
-        this.keyed = Requests.keyed(operation);
+        this.flow = this.operation.flow();
+        this.keyed = this.operation.keyed();
     }
 
     /** The methods of all routes with this path. */
@@ -84,16 +86,16 @@ enum Route {
     }
 
     boolean permits(Party caller) {
-        return this == MAKE_OFFER ? caller == Party.OPERATOR : Requests.permitted(caller, operation);
+        return this == MAKE_OFFER ? caller == Party.OPERATOR : operation.permits(caller);
     }
 
     boolean waits() {
-        return this == LIST_EVENTS || this == READ_FEED;
+        return parameters.contains("wait_ms");
     }
 
     /** Whether answers carry an {@code Outcome}. */
     boolean write() {
-        return keyed || this == CLOSE_KEY;
+        return operation.writes();
     }
 
     /** Whether a token that can only read is refused. */

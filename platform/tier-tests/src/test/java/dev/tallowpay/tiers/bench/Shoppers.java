@@ -4,6 +4,7 @@ import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Item;
+import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.overload.Deadline;
@@ -40,7 +41,7 @@ final class Shoppers {
     /** @param kind checkout, quote or cart */
     Shoppers(Node gateway, String kind, int lines, int requests) {
         this.gateway = gateway;
-        flow = Requests.flow(request(kind, lines).getOperationCase());
+        flow = Operation.of(request(kind, lines).getOperationCase()).flow();
         bodies = Stream.generate(() -> request(kind, lines).toByteArray())
                 .limit(requests)
                 .toList();
@@ -98,7 +99,7 @@ final class Shoppers {
                         .setQuantity(1));
             default -> throw new IllegalArgumentException("no such kind of request: " + kind);
         }
-        if (Requests.keyed(request.getOperationCase())) {
+        if (Operation.of(request.getOperationCase()).keyed()) {
             request.setFingerprint(Requests.fingerprint(request))
                     .setKey(new UUID(random.nextLong(), random.nextLong()).toString());
         }

@@ -14,22 +14,15 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.StockChange;
 import io.netty.util.AsciiString;
-import java.util.EnumSet;
-import java.util.Set;
 
 /** Reads what a request asks for from its path, query and body. */
-final class Operations {
+final class OperationReader {
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
-    private static final Set<Route> WRITES_WITHOUT_A_BODY =
-            EnumSet.of(Route.VOID_HOLD, Route.REMOVE_FROM_CART, Route.REMOVE_PRODUCT, Route.CLOSE_KEY);
 
-    private Operations() {}
+    private OperationReader() {}
 
     /** The result has an operation whose values are all within the limits. */
     static Request read(Target target, byte[] body) throws BadRequest {
-        if (WRITES_WITHOUT_A_BODY.contains(target.route())) {
-            Bodies.requireEmpty(body);
-        }
         Request request = operation(Request.newBuilder(), target, body).build();
         String fault = Requests.fault(request);
         if (fault != null) {
@@ -46,12 +39,13 @@ final class Operations {
             case SET_CART_LINE ->
                 request.setSetCartLine(lineIn(target).setQuantity(Bodies.number(body, Bodies.QUANTITY)));
             case READ_CART -> request.setReadCart(NOTHING);
-            case REMOVE_FROM_CART -> request.setRemoveFromCart(lineIn(target));
+            case REMOVE_FROM_CART -> withoutBody(request, body).setRemoveFromCart(lineIn(target));
             case SET_PRICE ->
                 request.setSetPrice(JsonReader.parse(body, Bodies::product).setSku(target.segment(0)));
             case READ_PRODUCT -> request.setReadProduct(ProductRef.newBuilder().setSku(target.segment(0)));
             case REMOVE_PRODUCT ->
-                request.setRemoveProduct(ProductRef.newBuilder().setSku(target.segment(0)));
+                withoutBody(request, body)
+                        .setRemoveProduct(ProductRef.newBuilder().setSku(target.segment(0)));
             case LIST_PRODUCTS -> request.setListProducts(Paging.products(target));
             case CHANGE_STOCK ->
                 request.setChangeStock(StockChange.newBuilder()
@@ -64,7 +58,8 @@ final class Operations {
                 request.setCapture(Capture.newBuilder()
                         .setOrderId(target.segment(0))
                         .setAmount(Bodies.number(body, Bodies.AMOUNT)));
-            case VOID_HOLD -> request.setVoidHold(OrderRef.newBuilder().setOrderId(target.segment(0)));
+            case VOID_HOLD ->
+                withoutBody(request, body).setVoidHold(OrderRef.newBuilder().setOrderId(target.segment(0)));
             case FUND -> request.setFund(OfferBodies.funding(body).setOrderId(target.segment(0)));
             case TOP_UP -> request.setTopUp(JsonReader.parse(body, Bodies::topUp));
             case REVOKE -> request.setRevoke(JsonReader.parse(body, Bodies::revocation));
@@ -79,10 +74,15 @@ final class Operations {
             case LIST_EVENTS -> request.setListEvents(Paging.history(target));
             case READ_FEED -> request.setReadFeed(FeedQueries.read(target));
             case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));
-            case CLOSE_KEY -> request.setCloseKey(NOTHING).setKey(keyIn(target));
+            case CLOSE_KEY -> withoutBody(request, body).setCloseKey(NOTHING).setKey(keyIn(target));
             case MAKE_OFFER, OPENAPI, READY, FIT ->
                 throw new IllegalArgumentException("no tier serves " + target.route());
         };
+    }
+
+    private static Request.Builder withoutBody(Request.Builder request, byte[] body) throws BadRequest {
+        Bodies.requireEmpty(body);
+        return request;
     }
 
     private static CartLine.Builder lineIn(Target target) throws BadRequest {

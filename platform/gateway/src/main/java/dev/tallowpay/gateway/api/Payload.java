@@ -1,0 +1,19 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.domain.Operation;
+import dev.tallowpay.domain.Request;
+
+/**
+ * What an attempt asks of the inner tiers, with what admission weighs it by.
+ *
+ * @param bytes a serialised {@link Request} that has nothing but its operation
+ * @param merchant empty if it concerns none
+ * @param lines of a basket, or the entries of a page
+ */
+@SuppressWarnings("ArrayRecordComponent") // Handed on, and never compared.
+record Payload(byte[] bytes, String merchant, int lines) {
+    static Payload of(Request request) {
+        Operation operation = Operation.of(request.getOperationCase());
+        return new Payload(request.toByteArray(), operation.merchantOf(request), operation.linesOf(request));
+    }
+}

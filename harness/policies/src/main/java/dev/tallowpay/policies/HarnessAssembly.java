@@ -25,7 +25,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Policy;
 import dev.tallowpay.rpc.WorkObserver;
-import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.replica.StoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;

@@ -3,7 +3,7 @@ package dev.tallowpay.cli;
 import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.control.admin.NoAnswerException;
-import dev.tallowpay.node.Build;
+import dev.tallowpay.node.admin.Build;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine;

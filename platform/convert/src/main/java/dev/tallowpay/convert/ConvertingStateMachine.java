@@ -8,7 +8,7 @@ import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.moves.ShardId;
-import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.settlement.Agreement;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.StateFolder;

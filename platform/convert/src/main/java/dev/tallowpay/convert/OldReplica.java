@@ -8,7 +8,7 @@ import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.state.LogEntry;
-import dev.tallowpay.store.state.StateFiles;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,7 +105,7 @@ final class OldReplica implements AutoCloseable {
     /** Frees the disk of a conversion, which is tried again later unless the old state is damaged. */
     void failed(Exception failure) {
         cancelConversion();
-        if (StateFiles.isDamage(failure)) {
+        if (Failures.isDamage(failure)) {
             throw new StorageException("cannot convert", failure);
         }
         if (problem.isEmpty()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.OtherShardException;
 import dev.tallowpay.store.state.StateFiles;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -129,7 +130,7 @@ class InterruptionTest {
         try (var replica = new TestReplica(dir, SHARD, TestReplica.ROOM)) {
             assertThatThrownBy(() -> replica.convert(log))
                     .isInstanceOf(StorageException.class)
-                    .matches(StateFiles::isDamage);
+                    .matches(Failures::isDamage);
 
             replica.state.restore(snapshotOfAPeerThatReplays(), () -> false);
 

@@ -10,7 +10,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Policy;
 import dev.tallowpay.rpc.WorkObserver;
-import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.replica.StoreSettings;
 import java.nio.file.Path;
 
 /** The parts of a node that the harness replaces, from a main class of its own. The defaults are the product. */

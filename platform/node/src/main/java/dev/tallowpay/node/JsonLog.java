@@ -1,5 +1,6 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.node.admin.JsonLine;
 import dev.tallowpay.overload.Clock;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;

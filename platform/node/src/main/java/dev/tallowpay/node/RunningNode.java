@@ -4,6 +4,7 @@ import dev.tallowpay.control.node.ViewCache;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.node.admin.Health;
 import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.config.SharedSettings;
 import dev.tallowpay.node.control.ViewFollower;
@@ -100,7 +101,7 @@ final class RunningNode {
             case GATEWAY -> {
                 var address = new InetSocketAddress(self.address().getAddress(), place.getHttpPort());
                 var gateway = new GatewayCode(config, view, address, publicTls, rpc.loop());
-                yield node -> gateway.start(node, assembly, tracing);
+                yield node -> gateway.start(node, assembly::edge, tracing);
             }
             case PRICING -> node -> plain(PricingRole.start(node, view.getSalt().toByteArray()));
             case LEDGER -> node -> plain(LedgerRole.start(node, view.getSpec().getOpeningCredit()));

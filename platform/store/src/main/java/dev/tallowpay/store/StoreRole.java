@@ -23,10 +23,12 @@ import dev.tallowpay.store.replica.Bystander;
 import dev.tallowpay.store.replica.GroupView;
 import dev.tallowpay.store.replica.PendingStart;
 import dev.tallowpay.store.replica.Replica;
+import dev.tallowpay.store.replica.StoreSettings;
 import dev.tallowpay.store.state.OtherShardException;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.table.Failures;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -213,7 +215,7 @@ public final class StoreRole implements Role {
         try {
             state.reopen();
         } catch (IOException e) {
-            if (!StateFiles.isDamage(e)) {
+            if (!Failures.isDamage(e)) {
                 throw e;
             }
             LOG.log(Level.ERROR, "The state is damaged, and does not open: {0}", e.getMessage());

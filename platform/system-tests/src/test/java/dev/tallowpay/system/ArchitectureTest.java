@@ -78,4 +78,14 @@ class ArchitectureTest {
     void thereAreNoCycles() {
         slices().matching("dev.tallowpay.(*)..").should().beFreeOfCycles().check(PRODUCT);
     }
+
+    /** In the drills, running and reporting use each other. The store's generated messages embed those of earlier formats. */
+    @Test
+    void noModuleButTheDrillsHasACycleOfPackages() {
+        slices().matching("dev.tallowpay.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(resideInAPackage("..store.api.v4"), resideInAPackage("..store.api"))
+                .check(PRODUCT.that(resideOutsideOfPackages("dev.tallowpay.harness..")));
+    }
 }

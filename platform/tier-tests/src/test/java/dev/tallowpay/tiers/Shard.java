@@ -24,8 +24,8 @@ import dev.tallowpay.store.api.v4.Tick;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.LocalSegment;
-import dev.tallowpay.store.replica.Ticks;
 import dev.tallowpay.store.requests.RequestHeads;
+import dev.tallowpay.store.requests.TickRequest;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
@@ -103,7 +103,7 @@ final class Shard implements AutoCloseable {
 
     /** As a cut does. */
     void endMillisecond() {
-        serve(Ticks.noEarlierThan(state.timeMs() + 1).build().toByteArray());
+        serve(TickRequest.noEarlierThan(state.timeMs() + 1).build().toByteArray());
     }
 
     void archiveAll() throws IOException {

@@ -3,7 +3,7 @@ package dev.tallowpay.cluster.certificates;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.topology.Topology;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.node.tls.CertificateFile;
 import java.io.IOException;
 import java.security.GeneralSecurityException;

@@ -9,7 +9,7 @@ import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Sha256;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;

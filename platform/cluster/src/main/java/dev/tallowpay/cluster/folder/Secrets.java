@@ -8,7 +8,7 @@ import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.KeyRing;
-import dev.tallowpay.node.control.WrappingKey;
+import dev.tallowpay.node.config.WrappingKey;
 import dev.tallowpay.overload.Hmac;
 import java.io.IOException;
 import java.nio.file.Files;

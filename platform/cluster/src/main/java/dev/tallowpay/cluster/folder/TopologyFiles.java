@@ -3,7 +3,7 @@ package dev.tallowpay.cluster.folder;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.rpc.Tier;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import dev.tallowpay.cluster.folder.TopologyFiles;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.OldFolder;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.rpc.Tier;
 import java.nio.file.Files;
 import java.util.Collections;

@@ -7,7 +7,7 @@ import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.process.Processes;
-import dev.tallowpay.node.FolderMark;
+import dev.tallowpay.node.admin.FolderMark;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

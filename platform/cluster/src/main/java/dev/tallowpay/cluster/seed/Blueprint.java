@@ -13,7 +13,7 @@ import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.gateway.auth.Issuer;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;

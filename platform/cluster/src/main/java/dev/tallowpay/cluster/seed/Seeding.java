@@ -21,7 +21,7 @@ import dev.tallowpay.control.wire.Identity;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.files.Folders;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.LineageFile;
 import java.io.IOException;

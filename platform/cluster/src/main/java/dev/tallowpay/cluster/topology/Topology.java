@@ -2,7 +2,7 @@ package dev.tallowpay.cluster.topology;
 
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.gateway.auth.Access;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.node.config.SharedSettings;
 import dev.tallowpay.node.config.TracingSettings;
 import dev.tallowpay.rpc.Tier;

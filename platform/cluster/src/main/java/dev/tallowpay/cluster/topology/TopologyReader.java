@@ -4,7 +4,7 @@ import dev.tallowpay.cluster.yaml.Yaml;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.control.state.Timing;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.node.config.TracingSettings;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.Tier;

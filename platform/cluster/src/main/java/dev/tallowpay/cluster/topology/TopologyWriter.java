@@ -2,8 +2,8 @@ package dev.tallowpay.cluster.topology;
 
 import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
-import dev.tallowpay.node.JsonLine;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.admin.JsonLine;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.rpc.Tier;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;

@@ -12,7 +12,7 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.start.Setup;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
-import dev.tallowpay.node.FolderMark;
+import dev.tallowpay.node.admin.FolderMark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

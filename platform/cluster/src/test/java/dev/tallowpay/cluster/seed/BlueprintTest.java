@@ -15,7 +15,7 @@ import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.files.Folders;
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

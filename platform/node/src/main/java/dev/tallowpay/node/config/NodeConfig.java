@@ -2,7 +2,6 @@ package dev.tallowpay.node.config;
 
 import dev.tallowpay.control.node.Contact;
 import dev.tallowpay.control.wire.Endpoint;
-import dev.tallowpay.node.KeyFiles;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;

@@ -1,6 +1,5 @@
 package dev.tallowpay.node.config;
 
-import dev.tallowpay.node.KeyFiles;
 import java.nio.file.Path;
 
 /** Links present {@code link} and accept only certificates from {@code authority}; gateways present {@code gateway}. */

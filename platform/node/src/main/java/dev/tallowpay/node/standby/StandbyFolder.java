@@ -45,7 +45,7 @@ public record StandbyFolder(Path dir) {
         return read(dir.resolve("done")).equals(order);
     }
 
-    String order() {
+    public String order() {
         return read(dir.resolve("order"));
     }
 
@@ -54,7 +54,7 @@ public record StandbyFolder(Path dir) {
     }
 
     /** Empty if there is no such file. */
-    static String read(Path file) {
+    public static String read(Path file) {
         try {
             return Files.readString(file);
         } catch (NoSuchFileException none) {

@@ -10,10 +10,9 @@ import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.ReportFile;
 import dev.tallowpay.gateway.auth.TokenKeys;
-import dev.tallowpay.node.Assembly;
 import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.config.SharedSettings;
-import dev.tallowpay.node.control.WrappingKey;
+import dev.tallowpay.node.config.WrappingKey;
 import dev.tallowpay.node.tracing.Tracing;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -25,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway, whose token keys, issuers and origins are those of the view. */
@@ -57,8 +57,8 @@ public final class GatewayCode {
     }
 
     /** Call on the loop. */
-    public TierCode start(Node node, Assembly assembly, Tracing tracing) {
-        Edge edge = assembly.edge(
+    public TierCode start(Node node, BiFunction<Node, EdgeSettings, Edge> edges, Tracing tracing) {
+        Edge edge = edges.apply(
                 node,
                 EdgeSettings.of(
                                 config.retryShare(),

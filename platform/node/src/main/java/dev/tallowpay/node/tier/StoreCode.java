@@ -8,7 +8,7 @@ import dev.tallowpay.rpc.Console;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.store.StoreRole;
-import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.replica.StoreSettings;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;

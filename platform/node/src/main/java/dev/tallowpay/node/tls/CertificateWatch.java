@@ -2,8 +2,7 @@ package dev.tallowpay.node.tls;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.node.KeyFiles;
-import dev.tallowpay.node.TlsContexts;
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.node.config.Tls;
 import dev.tallowpay.rpc.LinkTls;
 import io.netty.handler.ssl.SslContext;

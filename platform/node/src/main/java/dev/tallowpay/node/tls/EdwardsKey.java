@@ -1,6 +1,6 @@
 package dev.tallowpay.node.tls;
 
-import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.config.KeyFiles;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.Principal;

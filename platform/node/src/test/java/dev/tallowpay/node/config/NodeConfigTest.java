@@ -7,7 +7,6 @@ import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Endpoint;
 import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
-import dev.tallowpay.node.KeyFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.Slots;
-import dev.tallowpay.store.replica.Entries;
+import dev.tallowpay.store.state.Entries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.history.HistoryFiles;
-import dev.tallowpay.store.replica.Entries;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.SavedState;

@@ -11,7 +11,7 @@ import dev.tallowpay.store.api.v4.LogChunk;
 import dev.tallowpay.store.folder.LineageFile;
 import dev.tallowpay.store.format.UnknownFormatException;
 import dev.tallowpay.store.moves.ShardId;
-import dev.tallowpay.store.replica.Entries;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.table.MemoryBudget;

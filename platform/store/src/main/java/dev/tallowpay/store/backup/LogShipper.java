@@ -7,7 +7,7 @@ import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.store.api.v4.LogChunk;
 import dev.tallowpay.store.backup.BackupSource.Point;
-import dev.tallowpay.store.replica.Entries;
+import dev.tallowpay.store.state.Entries;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.security.SecureRandom;

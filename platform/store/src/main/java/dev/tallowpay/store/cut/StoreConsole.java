@@ -28,7 +28,7 @@ import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.backup.KeptLog;
 import dev.tallowpay.store.history.SectionSource;
-import dev.tallowpay.store.replica.Ticks;
+import dev.tallowpay.store.requests.TickRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,7 +79,7 @@ public final class StoreConsole implements Console {
     @Override
     public CompletableFuture<byte[]> answer(List<String> words) {
         return switch (words.getFirst()) {
-            case "tick" -> ask(Ticks.noEarlierThan(Long.parseLong(words.get(1))));
+            case "tick" -> ask(TickRequest.noEarlierThan(Long.parseLong(words.get(1))));
             case "accept-loss" -> ask(Command.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
             case "end-wait" ->
                 ask(Command.newBuilder().setAcceptLoss(AcceptLoss.newBuilder().setNoneKnown(true)));

@@ -4,6 +4,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.store.state.StateFiles;
+import dev.tallowpay.store.table.TableCheck;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -188,7 +189,7 @@ public record DataFolder(Path dir, Seat seat) {
                 && Files.exists(keptLog)
                 && Files.notExists(kept(state(), 2))
                 && Files.notExists(kept(log(), 2))
-                && !StateFiles.hasTables(database())
+                && !TableCheck.hasTables(database())
                 && FileLog.isUnused(log())) {
             Folders.delete(log());
             Folders.delete(state());

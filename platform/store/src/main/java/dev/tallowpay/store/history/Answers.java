@@ -7,7 +7,6 @@ import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.history.index.BlockPlace;
 import dev.tallowpay.store.history.records.SegmentRecord;
 import dev.tallowpay.store.history.segment.BlockFrame;
-import dev.tallowpay.store.history.segment.BlockReader;
 import dev.tallowpay.store.history.segment.OwnerPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -10,7 +10,6 @@ import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.ItemCursor;
 import dev.tallowpay.store.history.records.SegmentRecord;
 import dev.tallowpay.store.history.segment.BlockFrame;
-import dev.tallowpay.store.history.segment.BlockReader;
 import dev.tallowpay.store.history.segment.SegmentFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

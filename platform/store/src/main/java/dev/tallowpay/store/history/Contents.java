@@ -6,7 +6,6 @@ import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.SegmentRecord;
 import dev.tallowpay.store.history.records.SlotExtent;
 import dev.tallowpay.store.history.segment.BlockFrame;
-import dev.tallowpay.store.history.segment.BlockReader;
 import java.io.IOException;
 import java.util.List;
 

@@ -8,7 +8,6 @@ import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.ItemCursor;
 import dev.tallowpay.store.history.records.SegmentRecord;
 import dev.tallowpay.store.history.records.SlotExtent;
-import dev.tallowpay.store.history.segment.BlockReader;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.System.Logger.Level;

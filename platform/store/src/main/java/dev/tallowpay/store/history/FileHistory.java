@@ -19,7 +19,6 @@ import dev.tallowpay.store.history.index.IndexHashes;
 import dev.tallowpay.store.history.index.Indexes;
 import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.HistoryPiece;
-import dev.tallowpay.store.history.segment.BlockReader;
 import dev.tallowpay.store.history.segment.SlotHistory;
 import dev.tallowpay.store.table.Records;
 import java.io.IOException;

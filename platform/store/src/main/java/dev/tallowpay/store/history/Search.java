@@ -16,7 +16,6 @@ import dev.tallowpay.store.history.index.Hit;
 import dev.tallowpay.store.history.index.IndexHashes;
 import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.ItemCursor;
-import dev.tallowpay.store.history.segment.BlockReader;
 import dev.tallowpay.store.history.segment.OwnerPart;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -5,12 +5,12 @@ import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.history.History;
-import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Stores what shipments bring, and discards the data of slots that have left, or whose copy was broken off. */
 public final class Unloading {
@@ -27,13 +27,20 @@ public final class Unloading {
         void save();
     }
 
+    /** The history that is still in memory. */
+    public interface Sealing {
+        long seal();
+
+        void sealIfItHas(IntPredicate slots);
+    }
+
     private final Holdings holdings;
     private final Table table;
     private final RowSink rows;
     private final History history;
-    private final RecentHistory recent;
+    private final Sealing recent;
 
-    public Unloading(Holdings holdings, Table table, RowSink rows, History history, RecentHistory recent) {
+    public Unloading(Holdings holdings, Table table, RowSink rows, History history, Sealing recent) {
         this.holdings = holdings;
         this.table = table;
         this.rows = rows;

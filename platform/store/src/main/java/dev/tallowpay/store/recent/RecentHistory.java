@@ -10,6 +10,7 @@ import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
+import dev.tallowpay.store.moves.Unloading;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.table.StorageKeys;
 import java.io.IOException;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The open segment, and the sealed ones that a search of {@link History} may not have covered. Every replica seals at
  * the same entries; how many sealed ones it still has is its own affair. Owners are given by their keys.
  */
-public final class RecentHistory {
+public final class RecentHistory implements Unloading.Sealing {
     /** Of entries and keys. It is part of the format, like the age. */
     public static final int SEGMENT_BYTES = 16 << 20;
 
@@ -135,6 +136,7 @@ public final class RecentHistory {
     }
 
     /** Afterwards, all history of these slots has been given to {@link History}. */
+    @Override
     public void sealIfItHas(IntPredicate slots) {
         if (IntStream.range(0, Placement.SLOTS).filter(open()::has).anyMatch(slots)) {
             seal();
@@ -142,6 +144,7 @@ public final class RecentHistory {
     }
 
     /** Returns the number of the next segment. */
+    @Override
     public long seal() {
         Segment full = open();
         full.pages().settle();

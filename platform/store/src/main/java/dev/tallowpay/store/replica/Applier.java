@@ -4,7 +4,6 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Reply;
-import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.api.v4.GroupStanding;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cut.TimedCheckpoint;
@@ -14,10 +13,10 @@ import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.parity.ParityFiles;
-import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.settlement.Agreement;
 import dev.tallowpay.store.state.Prepared;
-import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.StorageException;
 import dev.tallowpay.store.trust.Watermark;
 import java.io.IOException;
@@ -182,7 +181,7 @@ final class Applier {
                 work.run();
             }
         } catch (StorageException e) {
-            if (!StateFiles.isDamage(e)) {
+            if (!Failures.isDamage(e)) {
                 throw e;
             }
             tear(e);

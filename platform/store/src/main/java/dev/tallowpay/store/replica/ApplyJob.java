@@ -9,6 +9,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.cut.TimedCheckpoint;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.trust.Watermark;
 import java.time.Duration;

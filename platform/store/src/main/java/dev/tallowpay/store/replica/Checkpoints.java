@@ -5,6 +5,7 @@ import dev.tallowpay.store.backup.BackupSource;
 import dev.tallowpay.store.cut.CheckpointSource;
 import dev.tallowpay.store.cut.TimedCheckpoint;
 import dev.tallowpay.store.state.StateFiles;
+import dev.tallowpay.store.table.Failures;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -78,7 +79,7 @@ record Checkpoints(Applier applier) implements CheckpointSource {
             check.verify(path);
         } catch (IOException e) {
             // RocksDB calls a missing file damage, but a checkpoint is deleted when its transfer ends.
-            if (StateFiles.isDamage(e) && Files.exists(path)) {
+            if (Failures.isDamage(e) && Files.exists(path)) {
                 applier.reportDamage(e);
             }
             throw e;

@@ -5,6 +5,7 @@ import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.Fetchers;
 import dev.tallowpay.store.cold.Lane;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.StateMachine;
 import java.time.Duration;
 import java.util.ArrayList;

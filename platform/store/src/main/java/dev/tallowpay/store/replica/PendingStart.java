@@ -3,7 +3,7 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.rpc.Console;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Role;
-import dev.tallowpay.store.state.StateFiles;
+import dev.tallowpay.store.table.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -50,7 +50,7 @@ public final class PendingStart implements Role {
         try {
             started = start.run();
         } catch (IOException e) {
-            if (!StateFiles.isDiskFault(e)) {
+            if (!Failures.isDiskFault(e)) {
                 throw new UncheckedIOException(e.getMessage(), e);
             }
             if (problem.isEmpty()) {

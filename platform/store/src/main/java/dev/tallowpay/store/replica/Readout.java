@@ -4,7 +4,7 @@ import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.store.backup.ContinuousBackup;
-import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.settlement.Agreement;
 import dev.tallowpay.store.trust.Trust;
 import java.util.Map;
 import java.util.Optional;

@@ -3,6 +3,7 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.snapshot.SnapshotFetcher.Installer;
 import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;

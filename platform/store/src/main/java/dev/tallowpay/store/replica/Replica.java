@@ -11,7 +11,6 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Standing;
-import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.archive.SegmentArchive;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.state.StateMachine;

@@ -9,6 +9,7 @@ import dev.tallowpay.store.archive.MarkArchive;
 import dev.tallowpay.store.backup.BackupLag;
 import dev.tallowpay.store.backup.BackupSource;
 import dev.tallowpay.store.backup.BackupSource.Point;
+import dev.tallowpay.store.requests.TickRequest;
 import dev.tallowpay.store.trust.MarkCheck;
 import dev.tallowpay.store.trust.Watermark;
 import java.io.IOException;
@@ -155,7 +156,7 @@ final class ShippedReplica implements BackupSource {
 
     @Override
     public void tick(long leastMs) throws IOException, InterruptedException {
-        commands.commit(Ticks.noEarlierThan(leastMs));
+        commands.commit(TickRequest.noEarlierThan(leastMs));
     }
 
     @Override

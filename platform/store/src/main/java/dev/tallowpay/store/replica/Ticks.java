@@ -7,14 +7,11 @@ import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Trace;
-import dev.tallowpay.store.api.v4.Command;
-import dev.tallowpay.store.api.v4.Request;
-import dev.tallowpay.store.api.v4.Tick;
+import dev.tallowpay.store.requests.TickRequest;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Has a leader put ticks into its log, one at a time, so that the group's time moves and what is due is done. Use on the loop. */
-public final class Ticks {
+final class Ticks {
 
     private static final Duration LIMIT = Duration.ofSeconds(5);
 
@@ -31,15 +28,6 @@ public final class Ticks {
         proposedAt = clock.nanos();
     }
 
-    /** A tick that brings the group to this time, if its clock has not. */
-    public static Request.Builder noEarlierThan(long timeMs) {
-        Tick.Builder tick =
-                Tick.newBuilder().setEpoch(ThreadLocalRandom.current().nextLong() | 1);
-        return Request.newBuilder()
-                .setAfterMs(timeMs)
-                .setCommand(Command.newBuilder().setTick(tick));
-    }
-
     /** Call it while this replica does not lead. */
     void rest() {
         proposedAt = clock.nanos();
@@ -52,6 +40,7 @@ public final class Ticks {
         underWay = true;
         proposedAt = clock.nanos();
         var context = CallContext.of(Flow.SETTLEMENT, Deadline.after(LIMIT, clock), new Trace(0, 0));
-        replica.call(new Call(context, shard, noEarlierThan(0).build().toByteArray()), _ -> underWay = false);
+        replica.call(
+                new Call(context, shard, TickRequest.noEarlierThan(0).build().toByteArray()), _ -> underWay = false);
     }
 }

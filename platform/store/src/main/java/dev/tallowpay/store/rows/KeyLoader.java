@@ -1,7 +1,7 @@
 package dev.tallowpay.store.rows;
 
-import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.table.Database;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.StorageException;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.concurrent.ExecutorService;
@@ -33,7 +33,7 @@ final class KeyLoader implements AutoCloseable {
                 filter.markLoaded();
             }
         } catch (StorageException e) {
-            if (!StateFiles.isDamage(e)) {
+            if (!Failures.isDamage(e)) {
                 throw e;
             }
         }

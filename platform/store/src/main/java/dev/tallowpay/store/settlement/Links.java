@@ -3,7 +3,6 @@ package dev.tallowpay.store.settlement;
 import dev.tallowpay.store.api.Recollection;
 import dev.tallowpay.store.api.v4.LinkRecord;
 import dev.tallowpay.store.moves.Holdings;
-import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;

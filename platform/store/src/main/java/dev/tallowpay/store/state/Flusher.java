@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.table.Database;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
@@ -235,7 +236,7 @@ final class Flusher implements AutoCloseable {
         if (!failing) {
             LOG.log(Level.WARNING, "Cannot flush, and will keep trying: {0}", failure.getMessage());
         }
-        if (database.stopped() && StateFiles.isDamage(failure)) {
+        if (database.stopped() && Failures.isDamage(failure)) {
             throw new StorageException("cannot merge", failure);
         }
         reopenIfDue(now);
@@ -251,7 +252,7 @@ final class Flusher implements AutoCloseable {
         try {
             database.reopen(durableIndex);
         } catch (IOException e) {
-            if (StateFiles.isDamage(e)) {
+            if (Failures.isDamage(e)) {
                 throw new StorageException("cannot flush", e);
             }
             LOG.log(Level.WARNING, "Cannot open the database again, and will keep trying: {0}", e.getMessage());

@@ -13,6 +13,7 @@ import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.SectionSource;
 import dev.tallowpay.store.moves.ShardId;
+import dev.tallowpay.store.settlement.Agreement;
 import dev.tallowpay.store.table.Database;
 import dev.tallowpay.store.table.FileAccess;
 import dev.tallowpay.store.table.MemoryBudget;

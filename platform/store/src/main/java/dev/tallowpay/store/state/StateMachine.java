@@ -5,6 +5,7 @@ import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.history.History;
+import dev.tallowpay.store.settlement.Agreement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

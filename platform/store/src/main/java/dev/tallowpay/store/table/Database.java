@@ -2,7 +2,6 @@ package dev.tallowpay.store.table;
 
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
-import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.table.WriteBuffer.Write;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,7 +62,7 @@ public final class Database implements AutoCloseable {
         try {
             return open(folder, memory);
         } catch (IOException e) {
-            if (!StateFiles.isDiskFault(e) || StateFiles.isDamage(e) || !StateFiles.hasTables(folder)) {
+            if (!Failures.isDiskFault(e) || Failures.isDamage(e) || !TableCheck.hasTables(folder)) {
                 throw e;
             }
             Database database = openReadOnly(folder, memory);

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.table;
 
-import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ record Rocks(RocksDB db, Tuning tuning, Merger merger) implements AutoCloseable 
     /** Without it RocksDB would begin an empty database, and delete the tables. */
     private static void requireListing(Path folder) throws IOException {
         Path current = folder.resolve("CURRENT");
-        if (Files.notExists(current) && StateFiles.hasTables(folder)) {
+        if (Files.notExists(current) && TableCheck.hasTables(folder)) {
             throw new DamageException(current, "is missing");
         }
     }

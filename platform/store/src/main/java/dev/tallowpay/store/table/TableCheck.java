@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -54,6 +56,16 @@ public final class TableCheck {
             if (!text.startsWith(SEQUENCE_NUMBER + "\0".repeat(Long.BYTES), text.lastIndexOf(SEQUENCE_NUMBER))) {
                 throw new DamageException(file, "has a wrong sequence number");
             }
+        }
+    }
+
+    /** Whether anything was ever flushed to this flat folder. */
+    public static boolean hasTables(Path folder) throws IOException {
+        if (Files.notExists(folder)) {
+            return false;
+        }
+        try (DirectoryStream<Path> tables = Files.newDirectoryStream(folder, "*.sst")) {
+            return tables.iterator().hasNext();
         }
     }
 }

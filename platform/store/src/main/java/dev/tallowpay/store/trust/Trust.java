@@ -8,7 +8,7 @@ import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.raft.wire.Start;
-import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.settlement.Agreement;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;

@@ -21,9 +21,9 @@ import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.LocalSegment;
 import dev.tallowpay.store.history.SectionSource;
 import dev.tallowpay.store.moves.ShardId;
-import dev.tallowpay.store.replica.Entries;
-import dev.tallowpay.store.replica.Ticks;
+import dev.tallowpay.store.requests.TickRequest;
 import dev.tallowpay.store.state.Build;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.table.MemoryBudget;
@@ -201,7 +201,7 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
 
     @Override
     public void tick(long leastMs) throws IOException {
-        ask(Ticks.noEarlierThan(leastMs).build());
+        ask(TickRequest.noEarlierThan(leastMs).build());
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.store.api.cut.Pinned;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.requests.TickRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +54,7 @@ class CutTest {
 
             TestReplica toldLate = shard.replicas().getFirst();
             toldLate.command("schedule 2 " + cutMs);
-            shard.ask(Ticks.noEarlierThan(cutMs + 1).build());
+            shard.ask(TickRequest.noEarlierThan(cutMs + 1).build());
             assertThatThrownBy(() -> toldLate.command("pin 2 0")).hasMessageContaining("time had passed");
         }
     }

@@ -14,6 +14,7 @@ import dev.tallowpay.store.format.UnknownFormatException;
 import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.state.Build;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -10,6 +10,7 @@ import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.store.folder.WatermarkFile;
+import dev.tallowpay.store.state.Entries;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.trust.Watermark;

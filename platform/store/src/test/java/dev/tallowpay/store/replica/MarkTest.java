@@ -10,7 +10,6 @@ import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.rpc.Reply;
-import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.state.Outcome;
 import java.io.File;
 import java.io.IOException;

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Landmark;
-import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.state.Build;

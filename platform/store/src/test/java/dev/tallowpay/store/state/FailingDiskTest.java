@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tallowpay.store.table.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,7 +103,7 @@ class FailingDiskTest {
         try {
             return new Replica(folder, 0, 1);
         } catch (IOException e) {
-            assertThat(StateFiles.isDamage(e)).as("%s", e).isFalse();
+            assertThat(Failures.isDamage(e)).as("%s", e).isFalse();
             return new Replica(folder, 0, 1);
         }
     }

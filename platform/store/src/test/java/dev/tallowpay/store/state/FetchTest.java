@@ -44,6 +44,7 @@ import dev.tallowpay.store.cold.Fetchers;
 import dev.tallowpay.store.cold.Lane;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.history.HistoryFiles;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -239,7 +240,7 @@ class FetchTest {
         try (Replica replica = cold(folder)) {
             emptyTheFiles(replica);
             for (Request read : List.of(account(COLD), products(MERCHANT, "", 10), lookUpKey(COLD, "k0"))) {
-                assertThatThrownBy(() -> replica.ask(read)).matches(StateFiles::isDamage);
+                assertThatThrownBy(() -> replica.ask(read)).matches(Failures::isDamage);
             }
             replica.state().abandon();
         }

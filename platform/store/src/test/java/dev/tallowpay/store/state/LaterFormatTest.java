@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.format.UnknownFormatException;
+import dev.tallowpay.store.table.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,7 +34,7 @@ class LaterFormatTest {
         assertThatThrownBy(() -> new Replica(dir.resolve("state"), 0, 1).close())
                 .hasMessageContaining(
                         "the data is in format %s, and this build reads formats 1 to %s", LATER, LATER - 1)
-                .matches(failure -> !StateFiles.isDamage(failure));
+                .matches(failure -> !Failures.isDamage(failure));
         assertThatThrownBy(
                         () -> SavedState.open(dir.resolve("checkpoint"), 0, 1).close())
                 .hasMessageContaining("the data is in format " + LATER);

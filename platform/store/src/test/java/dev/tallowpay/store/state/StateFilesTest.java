@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.recent.PartFiles;
 import dev.tallowpay.store.table.Database;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.WriteBuffer;
@@ -34,7 +35,7 @@ class StateFilesTest {
 
             for (int start = 0; start < 2; start++) {
                 assertThatThrownBy(() -> new Replica(root.resolve(listing), 0, 1))
-                        .matches(StateFiles::isDamage);
+                        .matches(Failures::isDamage);
             }
             assertThat(state).isDirectoryContaining("glob:**.sst");
         }
@@ -61,14 +62,14 @@ class StateFilesTest {
             assertThat(catchThrowable(() -> StateFiles.verify(table)))
                     .as("byte %s of %s", at, sound.length)
                     .isNotNull()
-                    .matches(StateFiles::isDamage);
+                    .matches(Failures::isDamage);
         }
     }
 
     @Test
     void aFolderThatIsInUseIsNotDamaged() throws IOException {
         try (var _ = new Replica(root, 0, 1)) {
-            assertThatThrownBy(() -> new Replica(root, 0, 1)).matches(e -> !StateFiles.isDamage(e));
+            assertThatThrownBy(() -> new Replica(root, 0, 1)).matches(e -> !Failures.isDamage(e));
         }
     }
 
@@ -76,7 +77,7 @@ class StateFilesTest {
     @Test
     void aFileThatCannotBeReadIsDamaged() throws IOException {
         Path unreadable = Files.createDirectory(root.resolve("recent-0" + PartFiles.SUFFIX));
-        assertThatThrownBy(() -> StateFiles.verify(unreadable)).matches(StateFiles::isDamage);
+        assertThatThrownBy(() -> StateFiles.verify(unreadable)).matches(Failures::isDamage);
     }
 
     @Test
@@ -87,9 +88,9 @@ class StateFilesTest {
         for (double share : List.of(0.0, 0.5, 0.999_999)) {
             Files.write(part, sound);
             Mishaps.flipABit(part, share);
-            assertThatThrownBy(() -> StateFiles.verify(part)).matches(StateFiles::isDamage);
+            assertThatThrownBy(() -> StateFiles.verify(part)).matches(Failures::isDamage);
             Files.write(part, Arrays.copyOf(sound, (int) (sound.length * share)));
-            assertThatThrownBy(() -> new Replica(root.resolve("own"), 0, 1)).matches(StateFiles::isDamage);
+            assertThatThrownBy(() -> new Replica(root.resolve("own"), 0, 1)).matches(Failures::isDamage);
         }
     }
 

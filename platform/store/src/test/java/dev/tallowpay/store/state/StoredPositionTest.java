@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.table.DamageException;
 import dev.tallowpay.store.table.Database;
+import dev.tallowpay.store.table.Failures;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.WriteBuffer;
 import java.io.IOException;
@@ -35,7 +36,7 @@ class StoredPositionTest {
         }
         StateFiles.verifyPosition(checkpoint, FLUSHES);
         assertThatThrownBy(() -> StateFiles.verifyPosition(checkpoint, FLUSHES - 1))
-                .matches(StateFiles::isDamage);
+                .matches(Failures::isDamage);
 
         Path manifest = manifestOf(checkpoint);
         byte[] sound = Files.readAllBytes(manifest);
@@ -48,7 +49,7 @@ class StoredPositionTest {
                 try {
                     StateFiles.verifyPosition(checkpoint, FLUSHES);
                 } catch (IOException e) {
-                    assertThat(e).as("byte %s", at).matches(StateFiles::isDamage);
+                    assertThat(e).as("byte %s", at).matches(Failures::isDamage);
                     olderVersions += e instanceof DamageException ? 1 : 0;
                     continue;
                 }
@@ -76,7 +77,7 @@ class StoredPositionTest {
 
             assertThatThrownBy(() -> database.reopen(3))
                     .hasMessageContaining("through entry 2, and not through 3")
-                    .matches(StateFiles::isDamage);
+                    .matches(Failures::isDamage);
             assertThat(database.files()).hasSize(3).allMatch(Files::exists);
         }
     }

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.state.Replica;
-import dev.tallowpay.store.state.StateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -119,7 +118,7 @@ class DatabaseTest {
 
         assertThat(Files.size(tables.getFirst())).isEqualTo(Files.size(tables.getLast()));
         Files.delete(tables.getFirst());
-        assertThatThrownBy(() -> Database.open(folder, Replica.ROOMY)).matches(StateFiles::isDamage);
+        assertThatThrownBy(() -> Database.open(folder, Replica.ROOMY)).matches(Failures::isDamage);
         assertThat(tables.getFirst()).doesNotExist();
     }
 

@@ -17,7 +17,7 @@ import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.raft.wire.Message;
-import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.settlement.Agreement;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

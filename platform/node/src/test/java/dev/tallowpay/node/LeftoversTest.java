@@ -1,7 +1,8 @@
-package dev.tallowpay.node.standby;
+package dev.tallowpay.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.node.standby.StandbyFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,8 @@
-package dev.tallowpay.node.standby;
+package dev.tallowpay.node;
 
 import dev.tallowpay.files.ProcessOutput;
-import dev.tallowpay.node.Assembly;
-import dev.tallowpay.node.Launcher;
-import dev.tallowpay.node.RehearsalNode;
 import dev.tallowpay.node.config.NodeConfig;
+import dev.tallowpay.node.standby.StandbyFolder;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.tls;
 
+import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.node.config.Tls;
-import dev.tallowpay.node.tls.EdwardsKey;
 import dev.tallowpay.rpc.LinkTls;
 import io.netty.handler.codec.http2.Http2SecurityUtil;
 import io.netty.handler.ssl.ApplicationProtocolConfig;

@@ -1,4 +1,4 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

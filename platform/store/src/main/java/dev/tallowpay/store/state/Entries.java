@@ -1,4 +1,4 @@
-package dev.tallowpay.store.replica;
+package dev.tallowpay.store.state;
 
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.fence.Fence;
@@ -8,8 +8,6 @@ import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.RecordRun;
-import dev.tallowpay.store.state.LogEntry;
-import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

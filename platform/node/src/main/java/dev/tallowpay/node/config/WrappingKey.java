@@ -1,4 +1,4 @@
-package dev.tallowpay.node.control;
+package dev.tallowpay.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

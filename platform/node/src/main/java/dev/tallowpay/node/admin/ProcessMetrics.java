@@ -1,4 +1,4 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.admin;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -12,12 +12,12 @@ import java.time.Duration;
 import java.util.function.DoubleSupplier;
 
 /** The process's build, and its CPU and memory under their usual names, without the start-up time and memory that JMX costs. */
-final class ProcessMetrics {
+public final class ProcessMetrics {
     private static volatile Duration cpuOfRehearsal = Duration.ZERO;
 
     private ProcessMetrics() {}
 
-    static void countCpuFromNow() {
+    public static void countCpuFromNow() {
         cpuOfRehearsal = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 

@@ -1,4 +1,4 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.admin;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;

@@ -1,4 +1,4 @@
-package dev.tallowpay.store;
+package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.log.Disk;

@@ -1,4 +1,4 @@
-package dev.tallowpay.store;
+package dev.tallowpay.store.replica;
 
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.moves.ShardId;

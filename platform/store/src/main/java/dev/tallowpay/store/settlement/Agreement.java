@@ -1,4 +1,4 @@
-package dev.tallowpay.store.state;
+package dev.tallowpay.store.settlement;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +42,7 @@ public record Agreement(
         return !witnesses.isEmpty();
     }
 
-    Map<String, Object> toMap() {
+    public Map<String, Object> toMap() {
         Map<String, Object> facts = new LinkedHashMap<>();
         facts.put("groups", shards);
         facts.put("compared_term", comparedTerm);

@@ -1,5 +1,6 @@
-package dev.tallowpay.node.standby;
+package dev.tallowpay.node;
 
+import dev.tallowpay.node.standby.StandbyFolder;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.DirectoryStream;

@@ -1,9 +1,11 @@
-package dev.tallowpay.store.history.segment;
+package dev.tallowpay.store.history;
 
 import dev.tallowpay.store.history.files.BadFileException;
 import dev.tallowpay.store.history.files.FinishedFile;
 import dev.tallowpay.store.history.index.BlockPlace;
 import dev.tallowpay.store.history.records.SegmentCopy;
+import dev.tallowpay.store.history.segment.BlockFrame;
+import dev.tallowpay.store.history.segment.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,4 +1,4 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.admin;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.admin;
 
 import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.tls.CertificateWatch;
@@ -85,11 +85,11 @@ public final class Health {
         }
     }
 
-    void beginDraining() {
+    public void beginDraining() {
         draining = true;
     }
 
-    boolean ready() {
+    public boolean ready() {
         return !draining && started.getAsBoolean();
     }
 

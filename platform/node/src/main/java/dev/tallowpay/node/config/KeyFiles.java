@@ -1,4 +1,4 @@
-package dev.tallowpay.node;
+package dev.tallowpay.node.config;
 
 import java.nio.file.Path;
 

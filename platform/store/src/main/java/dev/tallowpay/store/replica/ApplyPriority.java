@@ -1,4 +1,4 @@
-package dev.tallowpay.store;
+package dev.tallowpay.store.replica;
 
 /** How the process shares its CPUs with the thread that applies the log. It is called on that thread. */
 public interface ApplyPriority {

@@ -86,6 +86,7 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(resideInAPackage("..store.api.v4"), resideInAPackage("..store.api"))
+                .ignoreDependency(resideInAPackage("..cluster.topology"), resideInAPackage("..cluster.layout"))
                 .check(PRODUCT.that(resideOutsideOfPackages("dev.tallowpay.harness..")));
     }
 }

@@ -1,8 +1,7 @@
 package dev.tallowpay.harness.scenario;
 
-import dev.tallowpay.cluster.layout.FirstLayout;
-import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.harness.faults.Chaos;
@@ -49,7 +48,7 @@ final class FaultReader {
 
     FaultReader(Topology topology, boolean severalMachines) {
         this.topology = topology;
-        this.slots = FirstLayout.slots(topology);
+        this.slots = topology.slots();
         this.replicas = topology.resilience().replicas();
         this.targets = new TargetReader(slots, severalMachines);
         this.severalMachines = severalMachines;
@@ -117,7 +116,7 @@ final class FaultReader {
         only(map, "target", FaultKind.APPLY, false);
         only(map, "repeat", FaultKind.APPLY, false);
         topology = topology.withNodes(nodes(map.required("nodes")));
-        slots = FirstLayout.slots(topology);
+        slots = topology.slots();
         targets = new TargetReader(slots, severalMachines);
         return Target.ALL;
     }

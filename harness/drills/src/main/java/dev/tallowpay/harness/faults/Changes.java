@@ -1,9 +1,11 @@
 package dev.tallowpay.harness.faults;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.change.Maintenance;
 import dev.tallowpay.cluster.change.Replacement;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,24 @@ final class Changes {
                 () -> new Replacement(fleet.cluster(), false, notes).run(names, Optional.empty()),
                 lifetime,
                 "their seats are rebuilt");
+    }
+
+    /** For all the nodes of this machine's host: 'drain', a stop, 'up' and 'drain --undo'. */
+    static Evidence drain(Fleet fleet, List<Slot> nodes, Lifetime lifetime, Consumer<String> notes)
+            throws InterruptedException {
+        Cluster cluster = fleet.cluster();
+        var maintenance = new Maintenance(cluster, nodes.getFirst().host().name());
+        return run(
+                () -> {
+                    maintenance.set(true);
+                    notes.accept("the host is drained");
+                    cluster.stop(fleet.withTheirHostsControl(nodes));
+                    new Startup(cluster, notes).up();
+                    notes.accept("the host is up again");
+                    maintenance.set(false);
+                },
+                lifetime,
+                "the host is back in service");
     }
 
     private static Evidence run(Runnable command, Lifetime lifetime, String result) throws InterruptedException {

@@ -20,7 +20,8 @@ public enum FaultKind {
     DELAY(Layer.NETWORK),
     HOLD(Layer.NETWORK),
     APPLY(Layer.SHAPE),
-    REPLACE(Layer.SHAPE);
+    REPLACE(Layer.SHAPE),
+    DRAIN(Layer.SHAPE);
 
     /** Only store nodes have a disk. */
     public enum Layer {

@@ -62,6 +62,7 @@ public final class Injector {
                 disks.erase(nodes);
                 yield Changes.replace(fleet, nodes, lifetime, notes);
             }
+            case DRAIN -> Changes.drain(fleet, nodes, lifetime, notes);
             case DROP, RESET, DELAY, HOLD -> requireNonNull(links).inflict(plan, nodes, seed, lifetime);
         };
     }

@@ -34,7 +34,7 @@ public record Case(String name, boolean storm, String keys, int lengthS, int rec
                 case CPU_STARVATION, ROLLING_RESTART, CLOCK_STEP, RESET, DELAY -> this != LEADERS;
                 case SLOW_SYNC, STALLED_SYNC, FULL_DISK, POWER_LOSS -> this == STORE;
                 case EMPTY_DISK, OLD_DISK -> this == LEADERS;
-                case APPLY, REPLACE -> false;
+                case APPLY, REPLACE, DRAIN -> false;
             };
         }
     }
@@ -73,7 +73,7 @@ public record Case(String name, boolean storm, String keys, int lengthS, int rec
 
     private static int recoveryGoalS(FaultKind kind, Victims victims) {
         return switch (kind) {
-            case FREEZE, APPLY, REPLACE -> 1;
+            case FREEZE, APPLY, REPLACE, DRAIN -> 1;
             case CPU_STARVATION, CLOCK_STEP, SLOW_SYNC, STALLED_SYNC, DROP, RESET, DELAY, HOLD -> 2;
             case CRASH, ROLLING_RESTART, FULL_DISK, POWER_LOSS, EMPTY_DISK, OLD_DISK ->
                 victims == Victims.LEADERS ? 2 : 5;

@@ -94,6 +94,9 @@ final class FaultReader {
                 && target.candidates(slots).stream().anyMatch(slot -> slot.tier() != Tier.STORE)) {
             throw map.required("target").error("only store nodes have a disk; add 'tier: store'");
         }
+        if (kind == FaultKind.DRAIN) {
+            map.required("target").asMap("host").required("host");
+        }
         Duration at = start(map.required("at"));
         Optional<Duration> length = length(map.required("for"), kind);
         Severity severity = severity(map, kind);
@@ -136,8 +139,8 @@ final class FaultReader {
 
     private List<FaultPlan> storm(YamlValue value, int position, long runSeed) {
         YamlMap map = value.asMap("id", "seed", "at", "for", "faults", "kinds");
-        Set<FaultKind> kinds = EnumSet.complementOf(EnumSet.of(FaultKind.APPLY, FaultKind.REPLACE));
-        kinds.removeIf(kind -> severalMachines && kind.layer() == Layer.NETWORK);
+        Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
+        kinds.removeIf(kind -> kind.layer() == Layer.SHAPE || (severalMachines && kind.layer() == Layer.NETWORK));
         if (map.has("kinds")) {
             kinds.retainAll(
                     map.required("kinds").asList().stream().map(this::kind).toList());

@@ -143,6 +143,7 @@ class ScenarioReaderTest {
             thresholds: [{metric: memory_growth, max: 1, from: 2s}] | does not apply to memory_growth
             faults: [{kind: apply, nodes: {store: 7}, at: 5s, for: 9s}] | groups of 3
             faults: [{kind: replace, target: {tier: ledger}, at: 5s, for: 9s}] | only store nodes have a disk
+            faults: [{kind: drain, target: {tier: ledger}, at: 5s, for: 9s}] | unknown key 'tier'
             faults: [{kind: drop, target: {tier: ledger}, peer: {name: ledger-0}, at: 5s, for: 1s}] | no link lies
             faults: [{kind: clock_step, step: 0s, target: {}, at: 5s, for: 1s}] | must not be zero
             populations: {far: {latency: 1s}} | no answer can arrive

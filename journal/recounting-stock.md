@@ -36,6 +36,8 @@ The count needs no knowledge of when the copy was made. The group cannot tell th
 
 - One sum for each product, of units paid less units credited. It was built first. But a credit whose payment another loss took then hides a lost sale. Lists take 16 bytes for each side of a sale, and are matched in passes, so memory stays bounded.
 - Marking at every `accept-loss`. The command also ends a wait for witnesses, when other groups may be down and no recount can run. That is now a separate case, which a group refuses once it knows of a loss.
+- That nothing shows a lost void. The shopper's history does. A model-run outside test found a stock of 0 of 10 after one card order that was never funded, and the command called those units paid for.
+  The shopper's void or expiry now cancels its payment's lines. An end has no lines, so the history is read a second time if there is any, and once more for each further million for each GiB of heap.
 
 ## Cost
 
@@ -45,7 +47,7 @@ The fence also stops other merchants' checkouts that are between their two steps
 ## What no recount can do
 
 It has only what survives. A lost change of stock, and a sale whose payment was lost too, leave the cluster in the same state as if they had never been made. They are among the writes that the operator gives up.
-Where it cannot tell, it sells too little: a lost sale stays off the shelf even if the lost history voided it.
+Where it cannot tell, it sells too little: a lost sale stays off the shelf if the lost history voided it and the shopper was never told. It then comes back as a hold, whose end returns the units.
 A group that is founded after the fence lacks it. A payment would have to outlast that founding and a move, and its deadline is at most 30 s.
 
 `RecountTest` has each case on two state machines, and `StrandedSlotsTest` the command on real processes.

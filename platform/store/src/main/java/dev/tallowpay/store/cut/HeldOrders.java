@@ -105,7 +105,7 @@ public final class HeldOrders {
                         .build();
     }
 
-    private static ByteString serialOf(Entry entry) {
+    static ByteString serialOf(Entry entry) {
         return entry.getSerial().isEmpty() ? Names.serial(entry.getKey().getText()) : entry.getSerial();
     }
 }

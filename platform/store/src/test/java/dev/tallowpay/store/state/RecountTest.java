@@ -259,6 +259,35 @@ class RecountTest {
         assertThat(lostHolds()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,false", "0,true", "1,false", "1,true", "2,false", "2,true"})
+    void theUnitsOfOrdersThatWereUndoneInWhatIsLostReturnOnce(int ordersInTheCopy, boolean sealed) throws IOException {
+        setStock(5);
+        List<Path> copies = new ArrayList<>(List.of(copy(merchants)));
+        offer("expired", 3_600, false);
+        copies.add(copy(merchants));
+        offer("unfunded", 0, true);
+        copies.add(copy(merchants));
+        offer("captured", 86_400, false);
+        merchants.ask(capture("captured"));
+        Request voiding = changed(capture("unfunded"), write -> write.setVoidHold(Build.order(SHOPPER, "unfunded")));
+        merchants.ask(voiding);
+        passTo(nowMs + 3_600_000);
+        merchants.settleWith(shoppers);
+        assertThat(stock()).isEqualTo(4);
+        if (sealed) {
+            seal();
+        }
+
+        lose(merchants, copies.get(ordersInTheCopy));
+        recount();
+        assertThat(lostHolds()).isEmpty();
+        merchants.ask(voiding);
+        passTenMinutes();
+
+        assertThat(stock()).as("all but the captured unit").isEqualTo(4);
+    }
+
     @Test
     void aLostHoldWhoseShopperKnowsOfItsEndStaysAway() throws IOException {
         setStock(1);

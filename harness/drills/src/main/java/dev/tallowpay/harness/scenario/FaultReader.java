@@ -1,7 +1,7 @@
 package dev.tallowpay.harness.scenario;
 
-import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.harness.faults.Chaos;

@@ -55,6 +55,20 @@ class CeilingTest {
         assertThat(server.busiestSecond()).isLessThanOrEqualTo(2400);
     }
 
+    /** A loop that wakes may read its sockets before it runs its timers. */
+    @Test
+    void norIsOneThatEndsWithRequestsAndNotWithATick() {
+        server.traffic(2000, 0, 10_000, UNMARKED);
+        server.at(10_000, () -> server.frozen = true);
+        server.at(14_000, () -> server.frozen = false);
+        server.traffic(2000, 14_050, 14_100, UNMARKED);
+        server.traffic(5000, 14_100, 18_000, UNMARKED);
+        server.runUntil(18_000);
+
+        assertThat(server.busiestSecond()).isLessThanOrEqualTo(2400);
+        assertThat(server.served(15_000, 18_000)).isGreaterThan(5_400);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2_000, 3_500, 5_000})
     void aFreezeOfYoungTrafficStartsOneToo(int ageMillis) {

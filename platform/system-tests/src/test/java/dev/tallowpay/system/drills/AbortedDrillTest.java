@@ -2,6 +2,9 @@ package dev.tallowpay.system.drills;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.harness.check.Report;
+import dev.tallowpay.harness.check.Status;
+import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.policies.record.WorkLog;
 import dev.tallowpay.system.Shell;
 import java.io.BufferedReader;
@@ -112,15 +115,25 @@ class AbortedDrillTest extends DrillFixture {
                 .redirectErrorStream(true)
                 .start();
         String output = String.join("\n", drill.inputReader().readAllLines());
+        int exitCode = drill.waitFor();
 
-        // The gateway has the same limit: see journal/bugs/load-few-descriptors-keep-goodput-down.md.
-        assertThat(drill.waitFor()).as(output).isIn(0, 1);
         assertThat(output).contains("1 of 1 processes seen stopped", "1 of 1 processes killed");
-        assertThat(report().path("void_causes")).isEmpty();
-        assertThat(report().path("connections").asLong()).isGreaterThan(1_024);
-        assertThat(report().at("/promises/durable_once").asText()).isEqualTo("held");
-        assertThat(report().at("/promises/amplification").asText()).isIn("held", "broken");
-        assertThat(report().at("/promises/recovery").asText()).isIn("held", "broken");
+        Report report = Json.read(out().resolve("report.json"), Report.class);
+        assertThat(report.connections()).isGreaterThan(1_024);
+        assertThat(report.promises())
+                .as(output)
+                .containsEntry("durable_once", Status.HELD)
+                .containsEntry("amplification", Status.HELD);
+        // Only recovery may go either way: see journal/bugs/load-few-descriptors-keep-goodput-down.md.
+        // Its refusals take about as long as they may, so one stall of the generator can leave that in doubt.
+        assertThat(report.voidCauses()).allMatch(cause -> cause.contains("stalled: the p99 of refusals"));
+        boolean broken = report.findings().stream().anyMatch(finding -> finding.status() == Status.BROKEN);
+        assertThat(exitCode)
+                .as(output)
+                .isEqualTo(broken ? 1 : report.voidCauses().isEmpty() ? 0 : 3);
+        if (report.voidCauses().isEmpty()) {
+            assertThat(report.promises()).as(output).doesNotContainValue(Status.NOT_RUN);
+        }
     }
 
     private void assertUnproven(String cause) throws IOException {

@@ -86,7 +86,6 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(resideInAPackage("..store.api.v4"), resideInAPackage("..store.api"))
-                .ignoreDependency(resideInAPackage("..cluster.topology"), resideInAPackage("..cluster.layout"))
                 .check(PRODUCT.that(resideOutsideOfPackages("dev.tallowpay.harness..")));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tallowpay.harness.scenario;
 
+import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.cluster.yaml.YamlMap;
@@ -48,7 +49,7 @@ final class FaultReader {
 
     FaultReader(Topology topology, boolean severalMachines) {
         this.topology = topology;
-        this.slots = topology.slots();
+        this.slots = FirstLayout.slots(topology);
         this.replicas = topology.resilience().replicas();
         this.targets = new TargetReader(slots, severalMachines);
         this.severalMachines = severalMachines;
@@ -119,7 +120,7 @@ final class FaultReader {
         only(map, "target", FaultKind.APPLY, false);
         only(map, "repeat", FaultKind.APPLY, false);
         topology = topology.withNodes(nodes(map.required("nodes")));
-        slots = topology.slots();
+        slots = FirstLayout.slots(topology);
         targets = new TargetReader(slots, severalMachines);
         return Target.ALL;
     }

@@ -1,8 +1,6 @@
 package dev.tallowpay.cluster.topology;
 
 import dev.tallowpay.cluster.error.InputException;
-import dev.tallowpay.cluster.layout.FirstLayout;
-import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.node.config.SharedSettings;
@@ -74,10 +72,6 @@ public record Topology(
 
     public TierPlan tier(Tier tier) {
         return Objects.requireNonNull(tiers.get(tier));
-    }
-
-    public List<Slot> slots() {
-        return FirstLayout.slots(this);
     }
 
     public int shards() {

@@ -1,9 +1,9 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.cluster.layout.Daemon;
-import dev.tallowpay.cluster.process.Holds;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.process.Standbys;
+import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.rpc.Tier;
 import java.util.Collection;
 
@@ -50,6 +50,6 @@ public final class Stopping {
     }
 
     private void hold(Collection<? extends Daemon> daemons) {
-        daemons.stream().filter(cluster::isLocal).forEach(new Holds(cluster.folder())::add);
+        daemons.stream().filter(cluster::isLocal).forEach(new StopMarks(cluster.folder())::add);
     }
 }

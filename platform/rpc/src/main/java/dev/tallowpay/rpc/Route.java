@@ -36,7 +36,7 @@ final class Route implements Service {
 
     private static final long LOOK_FOR_GONE_NANOS = GONE_NANOS / 10;
 
-    private record Candidate(Link link, PeerScore score, Probation.Conduct conduct) {
+    private record Candidate(Link link, PeerScore score, OutlierEjection.Conduct conduct) {
         boolean newAndFull(long now) {
             Outgoing connection = link.open();
             return connection != null
@@ -71,7 +71,7 @@ final class Route implements Service {
     private final Candidate[] usable = new Candidate[CHOICES];
     private final UsualLatency usual;
     private final SharedOutage outage;
-    private final Probation probation;
+    private final OutlierEjection ejection;
     private long lookedForGoneAt;
     private boolean hasSent;
     private int held;
@@ -90,7 +90,7 @@ final class Route implements Service {
         };
         this.candidates = new Candidate[subset.ring().size()];
         this.outage = new SharedOutage(loop.nanos());
-        this.probation = new Probation(loop.nanos());
+        this.ejection = new OutlierEjection(loop.nanos());
         this.lookedForGoneAt = loop.nanos();
         this.usual = usual;
         findUsable(subset.preferred(0, System.currentTimeMillis()));
@@ -126,7 +126,7 @@ final class Route implements Service {
         if (!outage.caught(sentAt)) {
             long excess = answered ? usual.excessOf(now - sentAt, now) : 0;
             peer.score.record(reply, excess, now);
-            probation.record(peer.conduct, reply, connection.unreadNanos(), now);
+            ejection.record(peer.conduct, reply, connection.unreadNanos(), now);
             if (answered) {
                 connection.slowStart().answered(excess);
             }
@@ -151,7 +151,7 @@ final class Route implements Service {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         int place = subset.preferred(random.nextDouble(), subset.worksInShifts() ? System.currentTimeMillis() : 0);
         Candidate preferred = candidate(place);
-        boolean present = isUsable(preferred.link) && !probation.bans(preferred.conduct, now);
+        boolean present = isUsable(preferred.link) && !ejection.bans(preferred.conduct, now);
         if (present && preferred.score.cheap() && !preferred.newAndFull(now)) {
             return preferred;
         }
@@ -175,7 +175,7 @@ final class Route implements Service {
     /** Takes a peer that is banned out of {@link #usable}, unless it is the only one. */
     private int withoutTheBanned(int count, long now) {
         for (int i = 0; i < count && count > 1; i++) {
-            if (probation.bans(usable[i].conduct, now)) {
+            if (ejection.bans(usable[i].conduct, now)) {
                 System.arraycopy(usable, i + 1, usable, i, count - i - 1);
                 return count - 1;
             }
@@ -225,7 +225,7 @@ final class Route implements Service {
             candidate = new Candidate(
                     links.to(subset.ring().get(place)),
                     new PeerScore(subset.worksInShifts(), loop.nanos()),
-                    new Probation.Conduct());
+                    new OutlierEjection.Conduct());
             candidates[place] = candidate;
         }
         return candidate;

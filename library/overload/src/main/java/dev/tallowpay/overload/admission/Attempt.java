@@ -5,7 +5,7 @@ import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.WaitQueue;
-import dev.tallowpay.overload.admission.SpareAccount.Payment;
+import dev.tallowpay.overload.admission.RetryBudgetAccount.Payment;
 
 /** A job's stay at this server, and its latest send. */
 final class Attempt implements Send, WaitQueue.Waiter {

@@ -6,7 +6,7 @@ import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.overload.WaitQueue.Offer;
 import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
 import dev.tallowpay.overload.admission.Attempt.Origin;
-import dev.tallowpay.overload.admission.SpareAccount.Payment;
+import dev.tallowpay.overload.admission.RetryBudgetAccount.Payment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Backlog {
     final Path beside;
 
     private final TrafficClass traffic;
-    private final SpareAccount spare;
+    private final RetryBudgetAccount spare;
     private final ByteAllowance memory;
     private final CatchUp catchUp;
     private final List<Path> paths = new ArrayList<>();

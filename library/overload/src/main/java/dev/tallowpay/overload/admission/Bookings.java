@@ -118,7 +118,12 @@ final class Bookings {
     }
 
     private Hint book(
-            Arrival arrival, AttemptKind kind, Reason reason, Population population, SpareAccount spare, long now) {
+            Arrival arrival,
+            AttemptKind kind,
+            Reason reason,
+            Population population,
+            RetryBudgetAccount spare,
+            long now) {
         long intention = arrival.intention();
         long patience = patienceLeft(arrival, now);
         // One slot for each request in the whole fleet: a caller who comes back early cannot take more.
@@ -178,7 +183,7 @@ final class Bookings {
 
     private Hint withoutSlot(Arrival arrival, long notBeforeNanos) {
         remember(arrival, OptionalLong.empty());
-        long from = Math.max(Slots.SOONEST_NANOS, Math.min(notBeforeNanos, Population.PATIENCE_NANOS));
+        long from = Math.max(BookingTimes.SOONEST_NANOS, Math.min(notBeforeNanos, Population.PATIENCE_NANOS));
         return new Hint(random.nextLong(from, 2 * from), null);
     }
 
@@ -191,8 +196,8 @@ final class Bookings {
     }
 
     private static OptionalLong takeSlot(
-            Population population, boolean marked, SpareAccount spare, long latestNanos, long now) {
-        long then = now + Math.max(Slots.SOONEST_NANOS, population.slots.aheadNanos(now));
+            Population population, boolean marked, RetryBudgetAccount spare, long latestNanos, long now) {
+        long then = now + Math.max(BookingTimes.SOONEST_NANOS, population.slots.aheadNanos(now));
         double perSecond = spare.slotsPerSecond(population, then) * (marked ? 1 : takenOver(population));
         return population.slots.take(perSecond, latestNanos, now);
     }
@@ -201,7 +206,8 @@ final class Bookings {
      * A hiccup turns away a few who come when told. The oldest of them would be lost, while the book goes on past their patience.
      * So a few slots are given twice. That sends nothing more on: it turns away as many others, most of whom can wait longer.
      */
-    private static OptionalLong secondChance(Population population, SpareAccount spare, long latestNanos, long now) {
+    private static OptionalLong secondChance(
+            Population population, RetryBudgetAccount spare, long latestNanos, long now) {
         double room = BESIDE_SLOTS - Ceiling.CHANCE / Math.sqrt(population.steady() + 1);
         double part = Math.min(MOST_SECOND_CHANCES, room) / RetryBudget.MAX_SHARE;
         return part > 0

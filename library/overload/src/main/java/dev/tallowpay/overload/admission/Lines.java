@@ -2,7 +2,7 @@ package dev.tallowpay.overload.admission;
 
 import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.overload.admission.Attempt.Origin;
-import dev.tallowpay.overload.admission.SpareAccount.Payment;
+import dev.tallowpay.overload.admission.RetryBudgetAccount.Payment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class Lines {
     /** Closes, and retries that could, join a line of up to this length. */
     private static final long LONG_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final SpareAccount spare;
+    private final RetryBudgetAccount spare;
     private final ArrayDeque<Attempt> closes = new ArrayDeque<>();
     private final ArrayDeque<Attempt> brief = new ArrayDeque<>();
     private final ArrayDeque<Attempt> patient = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class Lines {
     /** Retries in disguise keep their line full for half a minute, and a full line only adds to everybody's wait. */
     private final Overflow ofUnmarked = new Overflow(0.02);
 
-    Lines(SpareAccount spare) {
+    Lines(RetryBudgetAccount spare) {
         this.spare = spare;
     }
 

@@ -1,7 +1,7 @@
 package dev.tallowpay.overload.admission;
 
+import static dev.tallowpay.overload.admission.RetryBudgetAccount.OVERDUE_COST;
 import static dev.tallowpay.overload.admission.SlidingWindow.LEAST_CALLS;
-import static dev.tallowpay.overload.admission.SpareAccount.OVERDUE_COST;
 
 /**
  * What one account may borrow of the spare that the fleet has left unused and unbooked in the last window. That serves light

@@ -20,7 +20,7 @@ final class OverdueCalls {
 
     private static final int FEWEST_UNANSWERED_STEPS = 5;
 
-    /** {@link SpareAccount#OVERDUE_COST} makes up for a charge that begins a sixth of a window late. */
+    /** {@link RetryBudgetAccount#OVERDUE_COST} makes up for a charge that begins a sixth of a window late. */
     private static final int MOST_UNANSWERED_STEPS = 30;
 
     /** Longer than the longest fault that is promised, so that a slow link is not taken for the usual. */

@@ -4,7 +4,7 @@ import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.overload.admission.Attempt.Origin;
-import dev.tallowpay.overload.admission.SpareAccount.Payment;
+import dev.tallowpay.overload.admission.RetryBudgetAccount.Payment;
 import java.time.Duration;
 
 /**
@@ -18,7 +18,7 @@ final class Scheduler {
 
     final TrafficClass traffic;
     final Backlog backlog;
-    private final SpareAccount spare;
+    private final RetryBudgetAccount spare;
     private final Lines lines;
     private boolean pumping;
 

@@ -10,7 +10,7 @@ record TrafficClass(
         Population unmarked,
         RefusedReads reads,
         Answers answers,
-        SpareAccount spare,
+        RetryBudgetAccount spare,
         Bookings bookings) {
     Population populationOf(Arrival arrival) {
         return arrival.number() > 0 ? marked : unmarked;

@@ -9,8 +9,8 @@ import dev.tallowpay.cluster.launch.JvmCommand;
 import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.Holds;
 import dev.tallowpay.cluster.process.Processes;
+import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.control.node.Launcher;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Node;
@@ -173,7 +173,7 @@ final class Supervision {
         List<Daemon> due = cluster.localDaemons().stream()
                 .filter(daemon -> considered.contains(daemon.id())
                         && !running.contains(daemon.id())
-                        && !new Holds(folder).has(daemon))
+                        && !new StopMarks(folder).has(daemon))
                 .filter(daemon -> NodeConfigs.wasLaunched(folder, daemon)
                         ? cluster.topology().resilience().restart() || interrupted.contains(daemon.id())
                         : daemon.id() >= firstAdded)

@@ -50,7 +50,7 @@ public record Reshaping(Cluster cluster, Topology topology, Consumer<String> pro
             Response status = watch.requireLeader();
             Topology before = cluster.topology();
             Limits.checkRunning(cluster, topology, status);
-            Rehearsal.ofCertificates(cluster, topology);
+            CertificateTrial.run(cluster, topology);
             if (needsHistory && topology.shards() != cluster.layout().groups().size()) {
                 new Census(cluster).requireHistory();
             }

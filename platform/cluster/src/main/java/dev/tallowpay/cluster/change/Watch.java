@@ -10,7 +10,7 @@ import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Daemon;
-import dev.tallowpay.cluster.process.Holds;
+import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.cluster.remote.Advice;
 import dev.tallowpay.cluster.remote.Census;
 import dev.tallowpay.cluster.remote.ControlSession;
@@ -138,7 +138,7 @@ final class Watch implements AutoCloseable {
         for (Daemon node : cluster.localDaemons()) {
             if (cluster.layout().isArriving(node)
                     && NodeConfigs.wasLaunched(folder, node)
-                    && !new Holds(folder).has(node)
+                    && !new StopMarks(folder).has(node)
                     && folder.locked(() -> cluster.pid(node)).isEmpty()) {
                 if (relaunches.merge(node.id(), 1, Integer::sum) > MOST_RELAUNCHES) {
                     throw new ClusterException(node.name() + " keeps exiting. " + folder.logTail(node));

@@ -10,8 +10,8 @@ import dev.tallowpay.cluster.launch.Launching;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.OwnHosts;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.Holds;
 import dev.tallowpay.cluster.process.Processes;
+import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.control.admin.NoAnswerException;
@@ -111,7 +111,7 @@ public final class HostProcess {
             log.log(Level.INFO, "ready");
         }
         List<Integer> exited = wanted.stream()
-                .filter(daemon -> NodeConfigs.wasLaunched(folder, daemon) && !new Holds(folder).has(daemon))
+                .filter(daemon -> NodeConfigs.wasLaunched(folder, daemon) && !new StopMarks(folder).has(daemon))
                 .filter(daemon -> cluster.pid(daemon).isEmpty())
                 .map(Daemon::id)
                 .toList();

@@ -11,12 +11,12 @@ import dev.tallowpay.cluster.folder.Secrets;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.Holds;
 import dev.tallowpay.cluster.process.Launch;
 import dev.tallowpay.cluster.process.MainClasses;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.process.Standbys;
 import dev.tallowpay.cluster.process.Standbys.Standby;
+import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.control.node.ViewCache;
@@ -40,14 +40,14 @@ public final class Launching {
     private final Cluster cluster;
     private final Folder folder;
     private final Processes processes;
-    private final Holds holds;
+    private final StopMarks stopMarks;
     private final Standbys standbys;
 
     public Launching(Cluster cluster) {
         this.cluster = cluster;
         folder = cluster.folder();
         processes = new Processes(folder);
-        holds = new Holds(folder);
+        stopMarks = new StopMarks(folder);
         standbys = new Standbys(folder);
     }
 
@@ -70,7 +70,7 @@ public final class Launching {
 
     /** The same, but for those that were stopped on purpose. */
     public List<Daemon> launchUnlessHeld(Predicate<Daemon> chosen) {
-        return launch(chosen.and(daemon -> !holds.has(daemon)));
+        return launch(chosen.and(daemon -> !stopMarks.has(daemon)));
     }
 
     /** Those of these whose places standbys would take now. */
@@ -144,7 +144,7 @@ public final class Launching {
         folder.requireNoRestore();
         cluster.reload();
         List<Daemon> wanted = cluster.localDaemons().stream().filter(chosen).toList();
-        wanted.forEach(holds::remove);
+        wanted.forEach(stopMarks::remove);
         processes.awaitDying(wanted);
         List<Daemon> stopped = new ArrayList<>(wanted.stream()
                 .filter(daemon -> processes.pid(daemon).isEmpty())

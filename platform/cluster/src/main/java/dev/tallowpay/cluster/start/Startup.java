@@ -12,7 +12,7 @@ import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Ports;
 import dev.tallowpay.cluster.layout.Slot;
-import dev.tallowpay.cluster.process.Holds;
+import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.standby.Rehearsals;
@@ -156,8 +156,8 @@ public final class Startup {
 
     /** A store group that has restarted needs the control group, so no node starts without this machine's part of that. */
     private void launchBesideControl(Predicate<Daemon> named) {
-        Holds holds = new Holds(cluster.folder());
-        Predicate<Daemon> chosen = named.or(daemon -> daemon instanceof ControlDaemon && !holds.has(daemon));
+        StopMarks stopMarks = new StopMarks(cluster.folder());
+        Predicate<Daemon> chosen = named.or(daemon -> daemon instanceof ControlDaemon && !stopMarks.has(daemon));
         awaitOwnHost();
         takeUpKeptViews();
         if (!cluster.folder().locked(() -> launchWhatCanRun(chosen))) {

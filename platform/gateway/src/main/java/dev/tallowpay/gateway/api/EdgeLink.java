@@ -90,7 +90,7 @@ public final class EdgeLink {
                 batch.run();
             });
         };
-        return new EdgeLink(edge, edge.triage(helper), false, new Courier(helper, bounded), new Courier(home, helper));
+        return new EdgeLink(edge, edge.triage(helper), false, new Mailbox(helper, bounded), new Mailbox(home, helper));
     }
 
     /**

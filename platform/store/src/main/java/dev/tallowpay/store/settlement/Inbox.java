@@ -55,7 +55,7 @@ public final class Inbox {
         List<FlatNotice> sends = opened.notices();
         shard.hearOf(parcel.getSource());
         Link link = links.with(parcel.getSource());
-        Lineage received = link.received();
+        StreamEpochs received = link.received();
         // A gap that a recollection vouches for is this shard's loss. It is reported, and later sends still settle.
         boolean vouched = parcel.hasRecollection();
         if (vouched) {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Link {
     private final Table table;
     private final byte[] key;
-    private final Lineage sent;
-    private final Lineage received;
+    private final StreamEpochs sent;
+    private final StreamEpochs received;
     /** Where the other's sends stopped following on. Its latest send alone would hide a rollback that it has outgrown. */
     private final List<Mark> forks;
 
@@ -48,8 +48,9 @@ public final class Link {
         List<Mark> marks = recollection.getReceivedCount() == 0
                 ? List.of(Mark.getDefaultInstance())
                 : recollection.getReceivedList();
-        sent = new Lineage(table, StorageKeys.sentEpochs(other), Records.parse(Mark.parser(), stored.getLastSent()));
-        received = new Lineage(table, StorageKeys.receivedEpochs(other), marks.getLast());
+        sent = new StreamEpochs(
+                table, StorageKeys.sentEpochs(other), Records.parse(Mark.parser(), stored.getLastSent()));
+        received = new StreamEpochs(table, StorageKeys.receivedEpochs(other), marks.getLast());
         forks = new ArrayList<>(marks.subList(0, marks.size() - 1));
         acknowledged = recollection.getAcknowledged();
         receivedChecksum = stored.getReceivedCrc32C();
@@ -63,11 +64,11 @@ public final class Link {
         saved = stored;
     }
 
-    public Lineage sent() {
+    public StreamEpochs sent() {
         return sent;
     }
 
-    public Lineage received() {
+    public StreamEpochs received() {
         return received;
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /** Takes tasks from one loop to another, in order and a turn's worth at a time: a wake-up costs as much as ten requests. */
-final class Courier implements Executor {
+final class Mailbox implements Executor {
     /** So that the other loop can begin on a long turn's work before that turn ends. */
     static final int BATCH = 256;
 
@@ -14,7 +14,7 @@ final class Courier implements Executor {
     private final Executor to;
     private List<Runnable> batch = new ArrayList<>();
 
-    Courier(Loop from, Executor to) {
+    Mailbox(Loop from, Executor to) {
         this.from = from;
         this.to = to;
     }

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Marks the processes that were stopped on purpose, so that nothing but a command which names them starts them again. */
-public record Holds(Folder folder) {
+public record StopMarks(Folder folder) {
     public boolean has(Daemon daemon) {
         return Files.exists(mark(daemon));
     }

@@ -4,12 +4,12 @@ import dev.tallowpay.overload.Trickle;
 import java.time.Duration;
 
 /**
- * The one owner of a class's spare. It pays for sends, and says how fast slots may be given.
+ * The one owner of a class's retry budget, its spare. It pays for sends, and says how fast slots may be given.
  *
  * <p>A first attempt earns credit only while somebody waits for it, so none is saved up for the first second of trouble.
  * A retry that comes when told may overdraw it, and where earning takes long there are {@link Loans}.
  */
-final class SpareAccount {
+final class RetryBudgetAccount {
     /** How a send is paid for. */
     enum Payment {
         /** By a first attempt: its own, or that of one who took its place in a queue. */
@@ -103,7 +103,7 @@ final class SpareAccount {
     /** A first attempt here counts as one. */
     private long ticksSinceTrial;
 
-    SpareAccount(
+    RetryBudgetAccount(
             Population marked,
             Population unmarked,
             RefusedReads reads,

@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  * <p>A caller who knows only {@code Retry-After} returns after whole seconds. So those who were refused together return in
  * a bunch, however evenly their slots lie. For them the second is divided, each part has a row of its own, and a wait is whole seconds.
  */
-final class Slots {
+final class BookingTimes {
     static final long SOONEST_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final long SECOND = Duration.ofSeconds(1).toNanos();
@@ -27,7 +27,7 @@ final class Slots {
     private long lastAt;
     private double perSecond;
 
-    Slots(boolean wholeSeconds, Fleet fleet, long now) {
+    BookingTimes(boolean wholeSeconds, Fleet fleet, long now) {
         this.freeAt = new long[wholeSeconds ? MOST_ROWS : 1];
         this.fleet = fleet;
         skipTo(now);

@@ -9,13 +9,13 @@ import java.nio.ByteBuffer;
  * The sends of one stream that a shard has made, or received: how far each epoch went. An epoch belongs to one term of
  * one history, so its sends have no gap and no rival.
  */
-public final class Lineage {
+public final class StreamEpochs {
     private final Table table;
     private final byte[] prefix;
     private long epoch;
     private long sequence;
 
-    public Lineage(Table table, byte[] prefix, Mark last) {
+    public StreamEpochs(Table table, byte[] prefix, Mark last) {
         this.table = table;
         this.prefix = prefix;
         this.epoch = last.getEpoch();

@@ -11,12 +11,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A route with a preferred peer and its neighbour, in simulated time. */
 @ParameterizedClass
 @CsvSource({"1, 200", "2, 200", "3, 5000", "4, 50000"})
-class ProbationTest {
+class OutlierEjectionTest {
     private static final long SECOND = 1_000_000_000;
     private static final Reply ANSWER = new Reply.Answer(new byte[0]);
 
-    private final Probation probation = new Probation(0);
-    private final List<Probation.Conduct> peers = List.of(new Probation.Conduct(), new Probation.Conduct());
+    private final OutlierEjection ejection = new OutlierEjection(0);
+    private final List<OutlierEjection.Conduct> peers =
+            List.of(new OutlierEjection.Conduct(), new OutlierEjection.Conduct());
     private final double[] failing = new double[2];
     private final boolean[] halved = new boolean[2];
     private final SplittableRandom random;
@@ -24,7 +25,7 @@ class ProbationTest {
     private Cause cause = Cause.UNAVAILABLE;
     private long now;
 
-    ProbationTest(long seed, int perSecond) {
+    OutlierEjectionTest(long seed, int perSecond) {
         this.random = new SplittableRandom(seed);
         this.perSecond = perSecond;
     }
@@ -75,10 +76,10 @@ class ProbationTest {
         int kept = 0;
         for (int call = 0; call < calls; call++) {
             now += SECOND / perSecond;
-            int peer = probation.bans(peers.getFirst(), now) ? 1 : 0;
+            int peer = ejection.bans(peers.getFirst(), now) ? 1 : 0;
             long unread = halved[peer] ? Math.max(0, random.nextLong(-SECOND / 50, SECOND / 50)) : 0;
             Reply reply = random.nextDouble() < failing[peer] ? new Reply.Refused(cause) : ANSWER;
-            probation.record(peers.get(peer), reply, unread, now);
+            ejection.record(peers.get(peer), reply, unread, now);
             kept += 1 - peer;
         }
         return (double) kept / calls;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whether the peer is to blame shows only when another has its calls. If that one does no better, the peer gets them back.
  */
-final class Probation {
+final class OutlierEjection {
     private static final long PERIOD_NANOS = Duration.ofMillis(300).toNanos();
     private static final int LEAST_CALLS = 8;
 
@@ -71,7 +71,7 @@ final class Probation {
     private long bannedUntil;
     private long truceUntil;
 
-    Probation(long now) {
+    OutlierEjection(long now) {
         bannedUntil = now;
         truceUntil = now;
     }

@@ -11,11 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Finds what would keep a folder from taking up a topology, while nothing has been changed yet. */
-public final class Rehearsal {
-    private Rehearsal() {}
+public final class CertificateTrial {
+    private CertificateTrial() {}
 
     /** Makes the topology's certificates in a copy of tls/, which only the owner can enter. */
-    public static void ofCertificates(Cluster cluster, Topology topology) {
+    public static void run(Cluster cluster, Topology topology) {
         if (!topology.tls()) {
             return;
         }

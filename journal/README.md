@@ -197,6 +197,9 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The outside audit](outside-audit.md): a check that has not read the code.
 - [Eased tests and allowances](eased-tests.md)
 
+## The code
+- [Layers of packages, and one table of operations](layers-and-operations.md): the cycles, and what an endpoint touches.
+
 ## Past runs
 
 - [The peak after the redesigns](peak-after-the-redesigns.md): more CPU in the store, and no verdict.

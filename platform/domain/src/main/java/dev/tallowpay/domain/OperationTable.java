@@ -10,11 +10,13 @@ import static dev.tallowpay.rpc.Flow.CATALOG;
 import static dev.tallowpay.rpc.Flow.EVENT_WAIT;
 import static dev.tallowpay.rpc.Flow.PAYMENT;
 import static dev.tallowpay.rpc.Flow.QUOTE;
+import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Operation.Kind;
 import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.rpc.Flow;
-import java.util.stream.Stream;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
  * One row for each operation of {@code domain.proto}: whether it writes, its flow, who may ask for it, and the limits of
@@ -23,14 +25,18 @@ import java.util.stream.Stream;
 final class OperationTable {
     private static final Party[] ANYONE = Party.values();
 
-    private static final Operation[] ROWS =
-            Stream.of(OperationCase.values()).map(OperationTable::describe).toArray(Operation[]::new);
+    private static final Map<OperationCase, Operation> ROWS = new EnumMap<>(OperationCase.class);
+
+    static {
+        for (OperationCase operation : OperationCase.values()) {
+            ROWS.put(operation, describe(operation));
+        }
+    }
 
     private OperationTable() {}
 
-    @SuppressWarnings("EnumOrdinal") // The rows are made from the same enum.
     static Operation row(OperationCase operation) {
-        return ROWS[operation.ordinal()];
+        return requireNonNull(ROWS.get(operation));
     }
 
     private static Operation describe(OperationCase operation) {

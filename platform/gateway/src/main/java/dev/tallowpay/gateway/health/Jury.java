@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,16 @@ final class Jury {
 
         boolean heard(long now) {
             return now - heardAt <= (idle ? UNHEARD_IDLE_NANOS : UNHEARD_NANOS);
+        }
+
+        /** Whether it is unfit, and still of more use than a gateway with that ailment. */
+        boolean yieldsTo(Ailment other) {
+            return verdict != null && (verdict.compareTo(other) > 0 || (other == Ailment.UNHEARD && sign == null));
+        }
+
+        void clear(long now) {
+            verdict = null;
+            clearedAt = now;
         }
     }
 
@@ -141,14 +152,13 @@ final class Jury {
         if (each.verdict != null && sign != null) {
             each.verdict = sign;
         } else if (each.verdict != null && now - each.signSince >= each.verdict.recoveryNanos << each.doublings) {
-            each.verdict = null;
-            each.clearedAt = now;
+            each.clear(now);
         }
     }
 
     /**
      * A third at most. For the unheard that is rounded up, so that it covers a zone. If more than that are, this gateway may
-     * be the one that is cut off.
+     * be the one that is cut off. A graver case takes the place of the mildest.
      */
     private void convict(long now) {
         int all = cases.size();
@@ -162,13 +172,24 @@ final class Jury {
                         .thenComparingInt(each -> -each.vitals.lateMicros()))
                 .toList();
         for (Case each : due) {
-            boolean room = unheard <= zone && unfit < (each.sign == Ailment.UNHEARD ? zone : all / 3);
-            if (room || each.sign == Ailment.DRAINED) {
-                each.verdict = each.sign;
+            Ailment sign = requireNonNull(each.sign);
+            boolean room = unheard <= zone && unfit < (sign == Ailment.UNHEARD ? zone : all / 3);
+            boolean adds = room || sign == Ailment.DRAINED;
+            if (adds || (unheard <= zone && clearMildestFor(sign, now))) {
+                each.verdict = sign;
                 each.doublings =
                         now - each.clearedAt < RELAPSE_NANOS ? Math.min(each.doublings + 1, MOST_DOUBLINGS) : 0;
-                unfit++;
+                unfit += adds ? 1 : 0;
             }
         }
+    }
+
+    private boolean clearMildestFor(Ailment graver, long now) {
+        Optional<Case> mildest = cases.stream()
+                .filter(each -> each.yieldsTo(graver))
+                .max(Comparator.comparing((Case each) -> each.sign, Comparator.nullsLast(Comparator.naturalOrder()))
+                        .thenComparingInt(each -> -each.vitals.lateMicros()));
+        mildest.ifPresent(each -> each.clear(now));
+        return mildest.isPresent();
     }
 }

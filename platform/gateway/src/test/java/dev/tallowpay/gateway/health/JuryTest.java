@@ -95,6 +95,34 @@ class JuryTest {
     }
 
     @Test
+    void aSilentZoneIsLeftThoughOthersAreSlow() {
+        Arrays.fill(lateMicros, 1, 3, 20_000);
+        assertThat(pass(5)).containsOnlyKeys(1, 2);
+
+        Arrays.fill(silent, 6, 9, true);
+        pass(1);
+        assertThat(unfit).containsOnlyKeys(6, 7, 8);
+        assertThat(pass(10)).containsOnlyKeys(6, 7, 8);
+
+        Arrays.fill(silent, false);
+        pass(2);
+        assertThat(unfit).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    void theLeastSlowMakesRoomForOneThatIsStuck() {
+        lateMicros[1] = 200_000;
+        lateMicros[2] = 10_000;
+        lateMicros[3] = 200_000;
+        assertThat(pass(5)).containsOnlyKeys(1, 2, 3);
+
+        unanswered[7] = true;
+        pass(2);
+
+        assertThat(unfit).containsOnlyKeys(1, 3, 7);
+    }
+
+    @Test
     void aGatewayThatHearsTooFewBlamesNobodyButItself() {
         Arrays.fill(silent, 1, 9, true);
         assertThat(pass(10)).isEmpty();

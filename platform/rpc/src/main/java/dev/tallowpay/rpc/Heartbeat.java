@@ -18,6 +18,7 @@ final class Heartbeat {
     private boolean pinged;
     private long unansweredNanos;
     private long usualRoundTripNanos;
+    private long leastRoundTripNanos = Long.MAX_VALUE;
 
     Heartbeat(long now) {
         heardAt = now;
@@ -51,6 +52,12 @@ final class Heartbeat {
     /** Lets a distant peer take longer. One slow pong, as after a pause, adds little. */
     void roundTrip(long nanos) {
         usualRoundTripNanos += (Math.min(nanos, usualRoundTripNanos + 2 * SILENT_NANOS) - usualRoundTripNanos) / 4;
+        leastRoundTripNanos = Math.min(leastRoundTripNanos, nanos);
+    }
+
+    /** How much longer round trips have lately been than the quickest, which is the peer's distance. */
+    long lagNanos() {
+        return Math.max(0, usualRoundTripNanos - leastRoundTripNanos);
     }
 
     /**

@@ -80,6 +80,10 @@ final class Link {
         return true;
     }
 
+    long lagNanos() {
+        return current == null ? 0 : current.heartbeat().lagNanos();
+    }
+
     /** Notes that something could not be sent, to this peer or to another in its place. */
     void missed(long now) {
         missedAt = now;

@@ -13,5 +13,10 @@ public interface Messenger {
     /** Returns false, and drops the message, if the peer is unreachable or too far behind. */
     boolean send(Peer to, byte[] message);
 
+    /** How much longer round trips to a peer that is sent messages have lately been than they can be; 0 if that is unknown. */
+    default long lagNanos(Peer to) {
+        return 0;
+    }
+
     void onMessage(BiConsumer<Peer, byte[]> receiver);
 }

@@ -250,6 +250,11 @@ public final class RpcNode implements Node, LinkPort {
         }
 
         @Override
+        public long lagNanos(Peer to) {
+            return links.to(to).lagNanos();
+        }
+
+        @Override
         public void onMessage(BiConsumer<Peer, byte[]> receiver) {
             listener.onMessage(receiver);
         }

@@ -13,7 +13,8 @@ record Fitness(
         Delivery delivery,
         Ticker ticker,
         Trust trust,
-        GroupView group) {
+        GroupView group,
+        Peers peers) {
     private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
     /** Enough to hand over, and little enough to take over from a leader without room. */
@@ -39,6 +40,7 @@ record Fitness(
         }
         boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode() || group.drained();
         long lag = Math.max(hampered ? HAMPERED_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
-        return Math.max(ticker.starvationNanos(), lag);
+        long machine = Math.max(ticker.starvationNanos(), SlowLinks.delayNanos(peers.lagsNanos()));
+        return Math.max(machine, lag);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,13 @@ final class Peers {
     boolean isElsewhere(int replica) {
         Peer peer = others.get(replica);
         return peer != null && !peer.isOnLoopback() && !peer.sharesMachineWith(node.self());
+    }
+
+    /** How much each link to another replica lags. One within this machine says nothing of its network. */
+    LongStream lagsNanos() {
+        return others.entrySet().stream()
+                .mapToLong(
+                        other -> isElsewhere(other.getKey()) ? node.messenger().lagNanos(other.getValue()) : 0);
     }
 
     /** This replica, and those that have lately sent it anything. */

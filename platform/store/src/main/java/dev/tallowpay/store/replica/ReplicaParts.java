@@ -179,7 +179,7 @@ final class ReplicaParts {
         ticker = new Ticker(loop);
         comparison = new Comparison(raft, peers, applier, intake, gate, reports, loop, metrics);
         probation = new Probation(node, trust, known, this::take);
-        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, trust, group);
+        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, trust, group, peers);
         tickCommands = new Ticks(probation, peers.shard(), loop);
         console = new StoreConsole(
                 node,

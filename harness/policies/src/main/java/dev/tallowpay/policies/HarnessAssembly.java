@@ -90,7 +90,8 @@ final class HarnessAssembly implements Assembly {
                         new UnsyncedDisk(),
                         product.priority(),
                         product.patience(),
-                        product.converter())
+                        product.converter(),
+                        product.heapBytes())
                 : product;
     }
 

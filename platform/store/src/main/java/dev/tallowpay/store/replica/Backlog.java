@@ -8,12 +8,27 @@ import dev.tallowpay.rpc.Reply;
  * adaptive limits keep it far below the bounds; those only protect the heap.
  */
 final class Backlog {
-    static final int MAX_REQUESTS = 16_384;
+    /** The bounds are for a heap of this size or less, and grow with a larger one. */
+    static final long SMALL_HEAP_BYTES = 256 << 20;
 
-    private static final long MAX_BYTES = 16 << 20;
+    static final int SMALL_HEAP_REQUESTS = 16_384;
+
+    private static final long SMALL_HEAP_BODY_BYTES = 16 << 20;
+
+    /** That is a second's work of the busiest shard, where the callers' limits bind at 400 ms. */
+    private static final int MOST_GROWTH = 4;
+
+    private final int maxRequests;
+    private final long maxBytes;
 
     private int requests;
     private long bytes;
+
+    Backlog(long heapBytes) {
+        double growth = Math.clamp((double) heapBytes / SMALL_HEAP_BYTES, 1, MOST_GROWTH);
+        maxRequests = (int) (growth * SMALL_HEAP_REQUESTS);
+        maxBytes = (long) (growth * SMALL_HEAP_BODY_BYTES);
+    }
 
     int requests() {
         return requests;
@@ -21,7 +36,7 @@ final class Backlog {
 
     /** A request that is admitted must end in {@link #reply}. */
     boolean admit(Request request) {
-        if (requests >= MAX_REQUESTS || bytes >= MAX_BYTES) {
+        if (requests >= maxRequests || bytes >= maxBytes) {
             return false;
         }
         requests++;

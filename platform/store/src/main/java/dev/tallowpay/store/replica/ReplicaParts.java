@@ -67,7 +67,7 @@ final class ReplicaParts {
     final Applier applier;
     final CatchUp catchUp;
     final Raft raft;
-    final Backlog backlog = new Backlog();
+    final Backlog backlog;
     final ColdRequests cold;
     final Reads reads;
     final Intake intake;
@@ -103,6 +103,7 @@ final class ReplicaParts {
         this.electionClock = electionClock;
         loop = node.loop();
         this.turns = turns;
+        backlog = new Backlog(settings.heapBytes());
         labels = new LineageLabels(folder);
         folder.clearSnapshots();
         var backupLag = new BackupLag(folder.backupLag(), Clock.SYSTEM, InstantSource.system());

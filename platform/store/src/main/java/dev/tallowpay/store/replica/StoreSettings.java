@@ -14,19 +14,31 @@ import java.time.Duration;
  * @param watermark a file outside {@code dataDir} that says how far the data has come
  */
 public record StoreSettings(
-        Path dataDir, Path watermark, Disk disk, ApplyPriority priority, Duration patience, Converter converter) {
+        Path dataDir,
+        Path watermark,
+        Disk disk,
+        ApplyPriority priority,
+        Duration patience,
+        Converter converter,
+        long heapBytes) {
     /** The only disk that a production node uses. */
     public static StoreSettings in(Path dataDir) {
         Path watermark = dataDir.resolveSibling("seats").resolve(dataDir.getFileName() + ".watermark");
         return new StoreSettings(
-                dataDir, watermark, Disk.SYSTEM, ApplyPriority.FIXED, RaftConfig.PATIENCE, Converter.NONE);
+                dataDir,
+                watermark,
+                Disk.SYSTEM,
+                ApplyPriority.FIXED,
+                RaftConfig.PATIENCE,
+                Converter.NONE,
+                Runtime.getRuntime().maxMemory());
     }
 
     public StoreSettings with(ApplyPriority priority) {
-        return new StoreSettings(dataDir, watermark, disk, priority, patience, converter);
+        return new StoreSettings(dataDir, watermark, disk, priority, patience, converter, heapBytes);
     }
 
     public StoreSettings withConverter(Converter converter) {
-        return new StoreSettings(dataDir, watermark, disk, priority, patience, converter);
+        return new StoreSettings(dataDir, watermark, disk, priority, patience, converter, heapBytes);
     }
 }

@@ -38,7 +38,8 @@ class ArchiveSilenceTest {
             fromFetchers.add(task);
         }
     };
-    private final ColdRequests cold = new ColdRequests(new Backlog(), loop, new PrometheusRegistry(), () -> {});
+    private final ColdRequests cold =
+            new ColdRequests(new Backlog(Backlog.SMALL_HEAP_BYTES), loop, new PrometheusRegistry(), () -> {});
     private final Set<String> keptOut = new LinkedHashSet<>();
     private final List<Reply> replies = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();

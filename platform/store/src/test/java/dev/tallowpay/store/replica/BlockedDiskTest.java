@@ -106,7 +106,7 @@ class BlockedDiskTest {
 
     @Test
     void aFloodOfColdWorkIsTurnedAwayAndLeavesRoomForCheckouts() {
-        int flood = Backlog.MAX_REQUESTS + 1;
+        int flood = Backlog.SMALL_HEAP_REQUESTS + 1;
         List<CompletableFuture<Reply>> refunds = send(flood, i -> refund("refund" + i, "old0"));
         Outcome last = decision(refunds.getLast());
         List<CompletableFuture<Reply>> pages = send(1_000, _ -> PAGE);
@@ -140,7 +140,7 @@ class BlockedDiskTest {
         Object term = leader.status("term");
         shard.allowElections();
 
-        send(Backlog.MAX_REQUESTS + 1, i -> refund("refund" + i, "old0"));
+        send(Backlog.SMALL_HEAP_REQUESTS + 1, i -> refund("refund" + i, "old0"));
 
         eventually().until(() -> !leader.status("term").equals(term));
     }

@@ -166,12 +166,12 @@ class ReplicaTest {
         TestReplica leader = shard.steadyLeader();
 
         shard.replicas().forEach(replica -> replica.diskFull = true);
-        List<CompletableFuture<Reply>> writes = send(leader, Backlog.MAX_REQUESTS + 100);
+        List<CompletableFuture<Reply>> writes = send(leader, Backlog.SMALL_HEAP_REQUESTS + 100);
         writes.getLast().join();
         shard.replicas().forEach(replica -> replica.diskFull = false);
         List<Reply> replies = join(writes);
 
-        assertThat(replies.subList(Backlog.MAX_REQUESTS, replies.size()))
+        assertThat(replies.subList(Backlog.SMALL_HEAP_REQUESTS, replies.size()))
                 .containsOnly(new Reply.Refused(Cause.OVERLOADED));
         assertCountMatches(replies);
     }

@@ -96,6 +96,21 @@ This is a model-run second reading of the changes since b8cabaf6, by a model tha
 | 72 scripts of fixed bugs are deleted | As [the rule](../harness/finds/README.md) allows: each named a test in CI. Nobody ran those tests against the old bugs again, and real nginx and HAProxy are now used less. |
 | Feed readers who catch up raise the checkouts' p99 from 30 ms to 80 | A limit, with no test. They shared full cores with the nodes, no checkout was lost, and an operator can be given a limit. The cause was not traced. |
 
+## The feed's judge in 0.6.0
+
+The first judge allowed a 400 only to a reader who had lost an event. [No cursor that fits a URL can meet that](../docs/feed.md#after-a-loss), so `FeedJudge` replaces the widened one.
+
+| | Before | Now |
+|---|---|---|
+| Who may get a needless 400 | Any reader, until its next end after a loss | Only one who was given a page in the lost history |
+| For a move | If its witness had ever moved, or a slot was off its track's group | If any slot has moved since it last reached the end before the loss. That is narrower in time, and wider in slots. |
+| For a tie | Never, since the simulation made none across a loss | **New:** if it has had two merchants' events of its witness's millisecond |
+| Repeats | Any, for good, after the first loss | Only for such a reader, until its next end |
+| Skipped events | Checked at one page in eight | Also at each first end after a loss |
+
+The workload is harder: copies within a millisecond, short losses, moves that are made again, and a giver that goes back alone. So seed 7 is another run, and no longer a test of its own.
+The planted bug "a cursor is not checked" now drops the witness and its stamp. Dropping the last reading's stamp could also show as a skipped sale.
+
 ## Where the documents disagreed
 
 | Topic | Settled |

@@ -25,27 +25,50 @@ The open segment gets an index by merchant only once somebody reads.
 ## Lost history
 
 The design had timelines: a list of forks in each group's record. That needs hooks in every kind of restore, and misses a rollback that nobody has declared.
-In their place a cursor has the checksum of the last log entry that it saw, which groups keep for good anyway.
+In their place a cursor has stamps: the checksums of log entries, which groups keep for good anyway.
 
-| The group | The cursor |
+A loss takes the end of a log. So any point that a group still has, after its last slot came, shows two things of a track's slots: their earlier events are all there, and they will get no more of those times, whatever the clocks say.
+
+| The group's log | The track |
 |---|---|
-| Has that entry | Goes on |
-| Lacks it, and has the latest event that was given out | Goes back to that event's time. A clock that was set back could otherwise post new events behind it. |
-| Lacks both | Gets 400 |
+| Has the last reading | Goes on |
+| Lacks the first reading after the last slot came | Gets 400 |
+| Has that, or another stamp, whose time is past the latest event that was given out | Goes back to that time |
+| Has that event itself, alone in its millisecond, and no slot has come since | Goes back to the event's time |
+| Has none of these | Gets 400 |
 
-A witness whose slot has moved says nothing about the rest of its group, so that case gets 400 too. Of 258 refusals in 24 seeds, 3 were such false ones, while 214 times a reader had lost nothing.
-Two log entries can share a millisecond, and blocks do not say which was later. A rollback between them can go untold. Restores cut between milliseconds.
+A strand changes tracks only in a round in which the old group passes its track and the new one holds the slot. From then on the new group's stamp answers for it.
 
-Two bugs are **open**, and `FeedTest` shows each beside a control:
+### The first rule, and its two bugs
 
-- **That untold rollback.** It is no limit: a cursor could carry a sum of all the events of its latest millisecond. A clock that is behind makes that millisecond last longer.
-- **Skipped sales.** After a loss, a strand goes back to the latest event of the group on which it was read. If the loss has undone a move, the slot is on another group again, whose time may be earlier.
-  That group posts behind the cursor until its clock, or a ledger's command, brings its time forward. So it takes a clock that is behind by more than the outage lasted. Two changes have narrowed it:
-  1. A group that lacks the cursor's entry, and one of its slots, answers 400. That cured the first test, but not seed 7 of `FeedSimulationTest`, which had found the bug.
-  2. There the strand had just been dealt to a track with no stamp, so nobody took it back. A strand that changes tracks now goes back to just after the latest event. Seed 7 passes, and CI runs it.
+At first a strand changed tracks as soon as its old group said so, and a track had one time to go back to: the latest of all that it had inherited.
 
-  Left are a move that is made again before the cursor returns, which has the test, and, by reading, a track that has inherited the latest time of several groups.
-  Sending such strands back to time 0 would give a reader orders from before its `since`. Raising every group's time to the cut would mend restores, but not lost history.
+- **Skipped sales.** If the loss had undone a move, the slot was on a group whose time could be earlier, and which posted behind the cursor.
+  Two patches each cured a case: a 400 if the group lacked one of the slots, and taking a moved strand back to its latest event. A move that was made again got past both. The stamp of the arrival replaced them, the inherited time, and the track that was kept without slots.
+- **An untold rollback.** Two log entries can share a millisecond, and blocks do not say which was later, so the latest event could survive while another was lost. The simulation ended each millisecond before it copied a shard, and so never saw it. A witness now says if it is tied.
+
+By reading, `accept-loss` did not bring a group's time forward before it took slots back from a running group. It does now, as it did for copies from the archive.
+
+| Option | Verdict |
+|---|---|
+| Each group's count of losses, and the cluster's identity | No such count is stored. It would also refuse cursors from before the loss, which are what a reader goes on from. |
+| 400 whenever a stamp is lost | Sound, and the least code. But it refuses a reader who has only polled since the cut, and a removed group still needs the witness. |
+| A sum of the latest millisecond's events | The check must read that millisecond of every slot, perhaps from the archive, and cannot follow a cursor that is split into parts. With a clock behind, new events join that millisecond, so it would not be exact either. |
+| **A stamp of the arrival, and a mark for a tie** | Chosen. A track grows by up to 27 bytes, so a part may lie on 28 shards, not 35. |
+
+The price is needless 400s near a move or a tie, which [no small cursor can avoid altogether](../docs/feed.md#after-a-loss). Some of them could be: a reader who begins in lost history is refused if its group has ever been given a slot, since nothing stored says when.
+
+A witness is known by its digest, which has its time. If a clock is set back, and the same event is posted again in the very same millisecond with the same sequence, it passes for the lost one.
+
+### What is left
+
+Two bugs are **open**, and `FeedTest` shows each. Both need a cursor that lies unused through two events.
+
+- **A loss, and then the group's removal.** Its log is gone, and a plain removal must not refuse a cursor, so a tie cannot count against it. A restore to before the group was founded is told, since the slots' holder has never heard of it.
+- **A move, and then `--give-up`.** The old group's log is whole, and the new one's empty slots look like any others.
+
+Both need a record of losses that moves with the slots, and so a new format. We looked for one in what is stored. Other groups' links show a fork only if sends were lost, and a new epoch after any election.
+Raising the slots' epochs at a loss would let a giver that went back win against the real holder.
 
 ## What the tests found
 

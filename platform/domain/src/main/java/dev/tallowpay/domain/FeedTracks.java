@@ -6,7 +6,6 @@ import dev.tallowpay.store.api.v4.FeedTrack;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,9 +14,18 @@ import java.util.function.IntUnaryOperator;
 /** A {@link FeedCursor} to work with: a track for each group, which between them have each slot of the reader's part once. */
 public final class FeedTracks {
     private final Map<Integer, FeedTrack> tracks = new TreeMap<>();
+    private final long sinceMs;
 
     public FeedTracks(FeedCursor cursor) {
+        sinceMs = cursor.getSinceMs();
         cursor.getTracksList().forEach(this::put);
+    }
+
+    /** Of a reader who has had nothing. */
+    public FeedTracks(Strand start, IntUnaryOperator groupOfSlot) {
+        sinceMs = start.fromMs();
+        byGroup(start.slots(), groupOfSlot)
+                .forEach((group, slots) -> put(with(of(group), List.of(start.within(slots)))));
     }
 
     /** Part {@code part} of {@code parts}, from 0. Neighbouring slots are mostly on one group. */
@@ -43,7 +51,6 @@ public final class FeedTracks {
 
     private static boolean isWellFormed(FeedTrack track) {
         return Integer.compareUnsigned(track.getGroup(), Placement.SLOTS) < 0
-                && track.hasDelivered() == track.hasWitness()
                 && (!track.hasWitness()
                         || Requests.subjectFault(Party.MERCHANT.subject(
                                         track.getWitness().getMerchant()))
@@ -54,6 +61,15 @@ public final class FeedTracks {
         return Strand.slotsOf(tracks.values().stream()
                 .flatMap(track -> strandsOf(track).stream())
                 .toList());
+    }
+
+    public long sinceMs() {
+        return sinceMs;
+    }
+
+    /** Empty if there is none yet. */
+    public FeedTrack of(int group) {
+        return tracks.getOrDefault(group, FeedTrack.newBuilder().setGroup(group).build());
     }
 
     public Collection<FeedTrack> all() {
@@ -72,35 +88,59 @@ public final class FeedTracks {
         return this;
     }
 
-    /** Gives strands to the tracks of their slots' groups. None of their events after {@code latestMs} was given out. */
-    public FeedTracks deal(List<Strand> strands, long latestMs, IntUnaryOperator groupOfSlot) {
-        Map<Integer, BitSet> byGroup = new TreeMap<>();
-        Strand.slotsOf(strands).stream()
-                .forEach(slot -> byGroup.computeIfAbsent(groupOfSlot.applyAsInt(slot), _ -> new BitSet())
-                        .set(slot));
-        byGroup.forEach((group, slots) -> {
-            FeedTrack track = tracks.getOrDefault(
-                    group, FeedTrack.newBuilder().setGroup(group).build());
-            List<Strand> all = new ArrayList<>(strandsOf(track));
-            strands.forEach(strand -> all.add(strand.within(slots)));
-            put(with(track, all).toBuilder()
-                    .setLatestMs(Math.max(latestMs, track.getLatestMs()))
-                    .build());
-        });
-        return this;
+    /** Both groups must just have passed their tracks, and the target must hold the slots. */
+    public void handOver(BitSet slots, int source, int target) {
+        FeedTrack giver = of(source);
+        List<Strand> given = strandsOf(giver);
+        put(with(giver, given.stream().map(strand -> strand.without(slots)).toList()));
+
+        List<Strand> all = new ArrayList<>(strandsOf(of(target)));
+        given.forEach(strand -> all.add(strand.within(slots)));
+        FeedTrack.Builder taker = with(of(target), all).toBuilder();
+        // The stamp of the arrival covers that event, but only for as long as the target is there to be asked.
+        long postedMs = giver.getWitness().getPostedMs();
+        if (postedMs > taker.getWitness().getPostedMs()
+                && postedMs < taker.getArrived().getTimeMs()) {
+            taker.setWitness(giver.getWitness());
+        }
+        put(taker.build());
     }
 
-    /** A track without slots stays only if it has the latest event of all, by which a restore to an earlier time shows. */
+    public void backTo(long timeMs, int group) {
+        long fromMs = Math.max(sinceMs, timeMs);
+        put(with(
+                of(group),
+                strandsOf(of(group)).stream()
+                        .map(strand -> strand.backTo(fromMs))
+                        .toList()));
+    }
+
+    public void setAwaitsSlots(int group, boolean awaits) {
+        put(of(group).toBuilder().setAwaitsSlots(awaits).build());
+    }
+
+    /** The stamps of a track without strands answer for nothing, so they go. */
     public FeedCursor toCursor() {
-        FeedTrack latest = tracks.values().stream()
-                .filter(FeedTrack::hasWitness)
-                .max(Comparator.comparingLong(track -> track.getWitness().getPostedMs()))
-                .orElse(FeedTrack.getDefaultInstance());
         return FeedCursor.newBuilder()
                 .addAllTracks(tracks.values().stream()
-                        .filter(track -> track.getStrandsCount() > 0 || track.equals(latest))
+                        .filter(track -> track.getStrandsCount() > 0 || track.getAwaitsSlots())
+                        .map(track -> track.getStrandsCount() > 0
+                                ? track
+                                : FeedTrack.newBuilder()
+                                        .setGroup(track.getGroup())
+                                        .setAwaitsSlots(true)
+                                        .build())
                         .toList())
+                .setSinceMs(sinceMs)
                 .build();
+    }
+
+    public static Map<Integer, BitSet> byGroup(BitSet slots, IntUnaryOperator groupOfSlot) {
+        Map<Integer, BitSet> byGroup = new TreeMap<>();
+        slots.stream()
+                .forEach(slot -> byGroup.computeIfAbsent(groupOfSlot.applyAsInt(slot), _ -> new BitSet())
+                        .set(slot));
+        return byGroup;
     }
 
     public static List<Strand> strandsOf(FeedTrack track) {

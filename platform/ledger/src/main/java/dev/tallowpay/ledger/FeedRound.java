@@ -28,7 +28,6 @@ import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -42,13 +41,11 @@ final class FeedRound {
     /** About 1,000 events. A gateway's loop takes 3 ms to word them, while checkouts wait. */
     private static final int PAGE_BYTES = 64 * 1024;
 
-    private record Moved(List<Strand> strands, long latestMs) {}
-
     private final Node node;
     private final Exchange exchange;
     private final FeedTracks tracks;
     private final Deadline deadline;
-    private final List<Moved> moved = new ArrayList<>();
+    private final FeedHandovers handovers;
     private ByteString events = ByteString.EMPTY;
     private int awaited;
     private long longestQueueNanos;
@@ -62,11 +59,10 @@ final class FeedRound {
         this.node = node;
         this.exchange = exchange;
         ReadFeed read = exchange.request().getReadFeed();
-        tracks = new FeedTracks(read.getAfter());
-        if (read.hasStart()) {
-            FeedStrand start = read.getStart();
-            tracks.deal(Strand.parse(List.of(start)), start.getFromMs(), exchange.routing()::shardOfSlot);
-        }
+        tracks = read.hasStart()
+                ? new FeedTracks(Strand.parse(List.of(read.getStart())).getFirst(), exchange.routing()::shardOfSlot)
+                : new FeedTracks(read.getAfter());
+        handovers = new FeedHandovers(tracks, exchange.routing());
         long now = node.loop().nanos();
         long left = exchange.call().context().deadline().remainingNanos(now);
         deadline = new Deadline(now + Math.min(LONGEST_WAIT_NANOS, left - left / 4));
@@ -98,6 +94,7 @@ final class FeedRound {
         FeedQuery.Builder query = FeedQuery.newBuilder()
                 .setTrack(track)
                 .setBytes(bytes)
+                .setSinceMs(tracks.sinceMs())
                 .setNonce(ThreadLocalRandom.current().nextLong());
         byte[] body = Request.newBuilder()
                 .setQuery(Query.newBuilder().setFeed(query))
@@ -112,28 +109,15 @@ final class FeedRound {
         events = events.concat(page.getEvents());
         more |= page.getMore();
         tracks.put(page.getTrack());
-        if (page.getMovedCount() > 0) {
-            exchange.routing().learn(page.getWhereabouts());
-            // The next group cannot tell if this one loses the time that was read beyond the latest event.
-            long latestMs = page.getTrack().getLatestMs();
-            moved.add(new Moved(
-                    Strand.parse(page.getMovedList()).stream()
-                            .map(strand -> strand.noFurtherThan(latestMs + 1))
-                            .toList(),
-                    latestMs));
-        }
+        handovers.take(page);
     }
 
     /** The group was removed, or is younger than a restore. Its log cannot be asked, so it is taken for one that has lost its end. */
     private void inherit(FeedTrack track) {
         Runnable passOn = () -> {
-            more = true;
-            tracks.put(track.toBuilder().clearStrands().build());
-            moved.add(new Moved(
-                    FeedTracks.strandsOf(track).stream()
-                            .map(strand -> strand.backTo(track.getLatestMs()))
-                            .toList(),
-                    track.getLatestMs()));
+            tracks.backTo(
+                    Math.max(track.getArrived().getTimeMs(), track.getWitness().getPostedMs()), track.getGroup());
+            handovers.takeGone(track.getGroup());
         };
         if (!track.hasWitness()) {
             passOn.run();
@@ -193,7 +177,8 @@ final class FeedRound {
             return;
         }
         exchange.call().context().feedback().queued(longestQueueNanos);
-        moved.forEach(each -> tracks.deal(each.strands, each.latestMs, exchange.routing()::shardOfSlot));
+        handovers.make();
+        more |= handovers.goesOn();
         boolean atEnd = !events.isEmpty()
                 && events.size() < PAGE_BYTES / 2
                 && tracks.all().stream().noneMatch(FeedRound::isBehind);
@@ -202,7 +187,7 @@ final class FeedRound {
                 .setNext(tracks.toCursor().toBuilder().setAtEnd(atEnd))
                 .setMore(more || failure != null)
                 .build();
-        if (cursorIsLost) {
+        if (cursorIsLost || handovers.cursorIsLost()) {
             exchange.answer(Rejection.Reason.UNKNOWN_CURSOR);
         } else if (failure != null && events.isEmpty() && !more) {
             failure.run();

@@ -38,6 +38,7 @@ final class FeedReader {
 
     private final BitSet slots;
     private final Map<String, Long> lastSequences = new HashMap<>();
+    private final Map<Long, Set<String>> merchantsByTime = new HashMap<>();
     private @Nullable FeedCursor cursor;
 
     FeedReader(int part, int parts) {
@@ -64,6 +65,10 @@ final class FeedReader {
                 Trusted.parse(FeedEvents.parser(), page.getEvents()).getEventsList()) {
             String merchant = Party.MERCHANT.subject(event.getMerchant());
             assertThat(reads(merchant)).isTrue();
+            merchantsByTime
+                    .computeIfAbsent(
+                            event.getEntry().getTimeMs() + event.getEntry().getTransitMs(), _ -> new HashSet<>())
+                    .add(merchant);
             if (seen.add(new Seen(merchant, event.getSequence(), event.getEntry()))) {
                 Long last = lastSequences.put(merchant, event.getSequence());
                 assertThat(last == null ? 0 : last).as("%s in order", merchant).isLessThan(event.getSequence());
@@ -76,6 +81,16 @@ final class FeedReader {
         assertThat(new FeedTracks(cursor).slots()).isEqualTo(slots);
     }
 
+    /** Whether it has had several merchants' events of the millisecond of its latest one from some group. */
+    boolean endsInATie() {
+        return cursor != null
+                && cursor.getTracksList().stream()
+                        .anyMatch(track -> merchantsByTime
+                                        .getOrDefault(track.getWitness().getPostedMs(), Set.of())
+                                        .size()
+                                > 1);
+    }
+
     /** Between a loss and its 400, the sequences of the lost events may come again. */
     void forgetOrder() {
         lastSequences.clear();
@@ -84,6 +99,7 @@ final class FeedReader {
     void beginAgain() {
         cursor = null;
         seen.clear();
+        merchantsByTime.clear();
         forgetOrder();
     }
 }

@@ -2,14 +2,12 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.domain.FeedTracks;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Placement;
-import dev.tallowpay.store.api.Strand;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Events;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,7 +34,7 @@ import java.util.stream.Stream;
  * old data. What they get is held against each merchant's own events.
  */
 final class FeedSimulation implements AutoCloseable {
-    private static final int STEPS = 1_500;
+    private static final Duration LONGEST_MOVE = Duration.ofSeconds(2);
 
     /** Three share a slot. */
     private static final List<String> MERCHANTS = Stream.concat(
@@ -48,26 +47,20 @@ final class FeedSimulation implements AutoCloseable {
 
     private record Sale(String merchant, String order) {}
 
-    int cursorsLost;
-    int cursorsKept;
+    private record Move(String merchant, int target) {}
 
     private final World world;
     private final Random random;
     private final Path folder;
-    private final List<FeedReader> readers =
-            List.of(new FeedReader(0, 1), new FeedReader(0, 1), new FeedReader(0, 2), new FeedReader(1, 2));
-
-    /** They have had an event that is gone, and must be told. */
-    private final Set<FeedReader> misled = new HashSet<>();
-
-    /** They have not read to the end since the latest loss. */
-    private final Set<FeedReader> inDoubt = new HashSet<>();
+    private final List<FeedJudge> judges = Stream.of(
+                    new FeedReader(0, 1), new FeedReader(0, 1), new FeedReader(0, 2), new FeedReader(1, 2))
+            .map(FeedJudge::new)
+            .toList();
 
     private final List<Sale> sales = new ArrayList<>();
     private final List<Shard.Rollback> copies = new ArrayList<>();
-    private final Set<String> everMoved = new HashSet<>();
-    private boolean movedSinceCopies;
-    private boolean wentBack;
+    private final List<Move> movesSinceCopies = new ArrayList<>();
+    private long movesEndedMs = Long.MIN_VALUE;
     private int numbers;
 
     /** @param planted what the network does to each query; anything but the identity plants a bug */
@@ -82,15 +75,16 @@ final class FeedSimulation implements AutoCloseable {
         MERCHANTS.forEach(merchant -> world.ask(Calls.setPrice(merchant, "price", "tea", 1)));
     }
 
-    void run(boolean losses) throws IOException {
-        for (int step = 0; step < STEPS; step++) {
+    /** With losses, the last step is one. */
+    void run(int steps, boolean losses) throws IOException {
+        for (int step = 0; step < steps; step++) {
             Shard shard = any(world.shards);
             int roll = random.nextInt(1_000);
             if (roll < 450) {
                 trade();
             } else if (roll < 820) {
                 // The second is seldom near the end.
-                read(readers.get(random.nextInt(20) == 0 ? 1 : any(List.of(0, 2, 3))));
+                read(judges.get(random.nextInt(20) == 0 ? 1 : any(List.of(0, 2, 3))));
             } else if (roll < 870) {
                 shard.command(Command.newBuilder().setSeal(Seal.getDefaultInstance()));
             } else if (roll < 880) {
@@ -98,23 +92,38 @@ final class FeedSimulation implements AutoCloseable {
             } else if (roll < 888) {
                 shard.restart();
             } else if (roll < 905 && (step / 300) % 2 == 0) {
-                String merchant = any(MERCHANTS);
-                world.move(merchant, (world.holderOf(merchant) + random.nextInt(1, 3)) % 3);
-                MERCHANTS.stream()
-                        .filter(other -> Placement.slotOf(other) == Placement.slotOf(merchant))
-                        .forEach(everMoved::add);
-                movedSinceCopies = true;
+                move(anyMove());
             } else if (roll < 920) {
                 shard.clockAheadMs = random.nextInt(-3_000, 3_000);
             } else if (roll < 932 && losses) {
-                copyOrGoBack();
+                loseHistory();
             } else {
                 world.time.pass(Duration.ofMillis(random.nextInt(300)));
             }
         }
+        if (losses) {
+            do {
+                loseHistory();
+            } while (!copies.isEmpty());
+        }
         world.time.pass(Duration.ofSeconds(5));
-        readers.forEach(this::readToTheEnd);
-        assertThat(truth().size()).isGreaterThan(300);
+        judges.forEach(this::readToTheEnd);
+        assertThat(truth().size()).isGreaterThan(steps / 5);
+    }
+
+    int sum(ToIntFunction<FeedJudge> count) {
+        return judges.stream().mapToInt(count).sum();
+    }
+
+    private Move anyMove() {
+        String merchant = any(MERCHANTS);
+        return new Move(merchant, (world.holderOf(merchant) + random.nextInt(1, 3)) % 3);
+    }
+
+    private void move(Move move) {
+        world.move(move.merchant, move.target);
+        movesSinceCopies.add(move);
+        movesEndedMs = world.nowMs() + LONGEST_MOVE.toMillis();
     }
 
     private void trade() {
@@ -144,84 +153,95 @@ final class FeedSimulation implements AutoCloseable {
     }
 
     /** Returns whether it has reached the end. */
-    private boolean read(FeedReader reader) {
-        Set<Seen> due = random.nextInt(8) == 0 ? truthOf(reader) : Set.of();
-        if (!(world.attempt(0, reader.request()) instanceof Reply.Answer answer)) {
+    private boolean read(FeedJudge judge) {
+        boolean afterALoss = judge.isInDoubt();
+        return read(judge, random.nextInt(8) == 0 ? truthOf(judge.reader) : Set.of())
+                && (!afterALoss || read(judge, truthOf(judge.reader)));
+    }
+
+    private boolean read(FeedJudge judge, Set<Seen> due) {
+        long askedMs = world.nowMs();
+        if (!(world.attempt(0, judge.reader.request()) instanceof Reply.Answer answer)) {
             return false;
         }
         Response response = World.answer(answer);
         if (response.getRejection().getReason() == Rejection.Reason.UNKNOWN_CURSOR) {
-            assertThat(misled.remove(reader)
-                            || (inDoubt.contains(reader) && (witnessHasMoved(reader) || slotIsElsewhere(reader))))
-                    .as("a refused cursor has lost an event")
-                    .isTrue();
-            reader.beginAgain();
-            inDoubt.remove(reader);
-            cursorsLost++;
+            judge.refused(movesEndedMs);
         }
         if (!response.hasFeed()) {
             return false;
         }
-        if (misled.contains(reader)) {
-            reader.forgetOrder();
-        }
-        reader.take(response.getFeed());
-        assertThat(wentBack || reader.repeats == 0)
-                .as("no repeat without a loss")
-                .isTrue();
-        if (!response.getFeed().getMore()) {
-            assertThat(misled).as("a loss is told before the end").doesNotContain(reader);
-            inDoubt.remove(reader);
-            assertThat(reader.seen.containsAll(due))
-                    .as("the end has all earlier events")
-                    .isTrue();
-        }
+        judge.take(response.getFeed(), due, askedMs);
         return !response.getFeed().getMore();
     }
 
-    /** Its group then cannot tell whether more than ticks were lost. */
-    private boolean witnessHasMoved(FeedReader reader) {
-        return reader.request().getReadFeed().getAfter().getTracksList().stream()
-                .anyMatch(track ->
-                        everMoved.contains("merchant:" + track.getWitness().getMerchant()));
-    }
-
-    /** Its group then cannot tell how far back that slot must be read again. */
-    private boolean slotIsElsewhere(FeedReader reader) {
-        return reader.request().getReadFeed().getAfter().getTracksList().stream()
-                .anyMatch(track -> everMoved.stream()
-                        .anyMatch(merchant -> world.holderOf(merchant) != track.getGroup()
-                                && Strand.slotsOf(FeedTracks.strandsOf(track)).get(Placement.slotOf(merchant))));
-    }
-
-    private void readToTheEnd(FeedReader reader) {
-        for (int pages = 0; !read(reader); pages++) {
+    private void catchUp(FeedJudge judge) {
+        for (int pages = 0; !read(judge); pages++) {
             assertThat(pages).as("pages until the end").isLessThan(5_000);
+            // The events of a millisecond come only once it is over, and the clocks may be far behind.
+            world.shards.forEach(shard -> shard.clockAheadMs += 200);
         }
-        assertThat(reader.seen.equals(truthOf(reader)))
+    }
+
+    private void readToTheEnd(FeedJudge judge) {
+        catchUp(judge);
+        assertThat(judge.reader.seen.equals(truthOf(judge.reader)))
                 .as("all events, and no other")
                 .isTrue();
     }
 
-    private void copyOrGoBack() throws IOException {
-        if (copies.isEmpty()) {
-            world.time.pass(Duration.ofSeconds(2));
-            for (Shard shard : world.shards) {
-                shard.endMillisecond();
-                copies.add(shard.copyTo(folder.resolve("copy-" + numbers++)));
-            }
-            movedSinceCopies = false;
+    /** A short loss is the harder one to tell, since the readers' latest events lie close to its beginning. */
+    private void loseHistory() throws IOException {
+        if (!copies.isEmpty()) {
+            goBack();
             return;
         }
+        world.time.pass(LONGEST_MOVE);
+        // A shard's time then stands still, or is ahead of the others'.
+        world.shards.forEach(shard -> shard.clockAheadMs += random.nextBoolean() ? -5_000 : 5_000);
+        sellAtHome(random.nextInt(6));
+        for (Shard shard : world.shards) {
+            copies.add(shard.copyTo(folder.resolve("copy-" + numbers++)));
+        }
+        movesSinceCopies.clear();
+        judges.forEach(FeedJudge::copied);
+        sellAtHome(random.nextBoolean() ? 0 : random.nextInt(1, 3));
+        if (random.nextBoolean()) {
+            if (random.nextBoolean()) {
+                move(anyMove());
+                world.time.pass(LONGEST_MOVE);
+            }
+            judges.stream().filter(_ -> random.nextBoolean()).forEach(this::catchUp);
+            goBack();
+        }
+    }
+
+    /** The shopper is on the merchant's shard, so the event is posted at once. */
+    private void sellAtHome(int sales) {
+        for (int i = 0; i < sales; i++) {
+            sellAtHome(any(MERCHANTS));
+        }
+    }
+
+    private void sellAtHome(String merchant) {
+        String shopper = Stream.iterate(0, n -> n + 1)
+                .map(n -> "shopper:h" + n)
+                .filter(name -> Placement.slotOf(name) == Placement.slotOf(merchant))
+                .findFirst()
+                .orElseThrow();
+        world.attempt(0, Calls.checkout(shopper, "k" + numbers++, merchant, "tea", 2, 2));
+    }
+
+    private void goBack() throws IOException {
         world.ledgers.forEach(ledger -> ledger.host().kill());
         world.time.pass(World.BUDGET);
-        boolean all = movedSinceCopies || random.nextBoolean();
-        for (Shard.Rollback copy : all ? copies : List.of(any(copies))) {
+        // A shard that has lost slots would need them shipped again.
+        int one = random.nextInt(copies.size());
+        boolean all = movesSinceCopies.stream().anyMatch(move -> move.target == one) || random.nextBoolean();
+        for (Shard.Rollback copy : all ? copies : List.of(copies.get(one))) {
             copy.run();
         }
         copies.clear();
-        wentBack = true;
-        inDoubt.addAll(readers);
         if (random.nextBoolean()) {
             world.shards.forEach(shard -> shard.clockAheadMs -= 20_000);
         }
@@ -235,11 +255,18 @@ final class FeedSimulation implements AutoCloseable {
                     shard -> shard.command(Command.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance())));
         }
         Set<Seen> kept = truth();
-        for (FeedReader reader : readers) {
-            if (kept.containsAll(reader.seen)) {
-                cursorsKept++;
-            } else {
-                misled.add(reader);
+        judges.forEach(judge -> judge.wentBack(kept));
+        if (all && random.nextInt(4) > 0) {
+            makeMovesAgain();
+        }
+    }
+
+    private void makeMovesAgain() {
+        for (Move move : List.copyOf(movesSinceCopies)) {
+            if (world.holderOf(move.merchant) != move.target) {
+                sellAtHome(move.merchant);
+                move(move);
+                world.time.pass(LONGEST_MOVE);
             }
         }
     }

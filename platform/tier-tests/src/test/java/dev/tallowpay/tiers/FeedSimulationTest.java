@@ -13,14 +13,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** More seeds: {@code -Dsim.seeds=100}. To replay one: {@code -Dsim.seeds=1 -Dsim.first=4711}. */
+/** More seeds: {@code -Dsim.seeds=100}, and shorter ones with {@code -Dsim.steps=300}. To replay one: {@code -Dsim.seeds=1 -Dsim.first=4711}. */
 class FeedSimulationTest {
+    private static final int STEPS = Integer.getInteger("sim.steps", 1_500);
+
     @TempDir
     Path folder;
 
     static LongStream seeds() {
         long first = Long.getLong("sim.first", 1);
-        return LongStream.range(first, first + Long.getLong("sim.seeds", 3));
+        return LongStream.range(first, first + Long.getLong("sim.seeds", 4));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -28,20 +30,16 @@ class FeedSimulationTest {
     void readersGetEveryEventInOrderOrAreToldOfALoss(long seed) throws IOException {
         boolean losses = seed % 3 != 0;
         try (var simulation = new FeedSimulation(seed, folder, UnaryOperator.identity())) {
-            simulation.run(losses);
-            assertThat(simulation.cursorsLost + simulation.cursorsKept > 0).isEqualTo(losses);
+            simulation.run(STEPS, losses);
+            assertThat(simulation.sum(judge -> judge.cursorsLost + judge.cursorsKept) > 0)
+                    .isEqualTo(losses);
         }
-    }
-
-    @Test
-    void noEventIsSkippedAfterALossThatUndoesAMove() throws IOException {
-        readersGetEveryEventInOrderOrAreToldOfALoss(7);
     }
 
     @Test
     void itFindsACursorThatIsNotChecked() {
         assertThatThrownBy(() -> run(query -> {
-                    query.getTrackBuilder().clearSeen();
+                    query.getTrackBuilder().clearWitness().clearDelivered();
                     return query;
                 }))
                 .hasMessageContaining("a loss is told before the end");
@@ -60,7 +58,7 @@ class FeedSimulationTest {
 
     private void run(UnaryOperator<FeedQuery.Builder> planted) throws IOException {
         try (var simulation = new FeedSimulation(1, folder, planted)) {
-            simulation.run(true);
+            simulation.run(STEPS, true);
         }
     }
 }

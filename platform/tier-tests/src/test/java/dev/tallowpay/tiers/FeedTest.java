@@ -1,6 +1,7 @@
 package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallowpay.domain.FeedSlice;
 import dev.tallowpay.domain.OrderRef;
@@ -14,9 +15,13 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Move;
+import dev.tallowpay.store.api.v4.MoveStep;
 import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Reopen;
 import dev.tallowpay.store.api.v4.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,10 +84,7 @@ class FeedTest extends Shop {
     void aCursorOutlivesAGroupUnlessItsEventsWentWithIt(boolean restored, @TempDir Path dir) throws IOException {
         place(buyTea("before", 1, 100));
         settle();
-        List<Shard.Rollback> copies = new ArrayList<>();
-        for (Shard shard : world.shards) {
-            copies.add(shard.copyTo(dir.resolve("copy-" + copies.size())));
-        }
+        List<Shard.Rollback> copies = copyAll(dir);
         world.addShard();
         moveTheMerchantTo(2);
         place(buyTea("read", 1, 100));
@@ -105,23 +107,61 @@ class FeedTest extends Shop {
         }
     }
 
-    @Test
-    void aLossIsToldIfItBeginsAMillisecondAfterASale(@TempDir Path dir) throws IOException {
-        assertThat(afterTheSecondOfTwoSalesIsLost(true, dir).getRejection().getReason())
-                .isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossIsToldWhetherItBeginsInTheMillisecondOfASaleOrAfterIt(boolean apart, @TempDir Path dir)
+            throws IOException {
+        loseTheSecondOfTwoSales(apart, dir);
+
+        assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
     }
 
-    /** Expected to fail: see "Lost history" in journal/feed.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test
-    void butNotIfItBeginsInTheSameOne(@TempDir Path dir) throws IOException {
-        assertThat(afterTheSecondOfTwoSalesIsLost(false, dir).hasFeed())
-                .as("this known issue seems cured")
-                .isTrue();
+    void butNotWithinThatMillisecondOnceTheShardHasBeenRemoved(@TempDir Path dir) throws IOException {
+        loseTheSecondOfTwoSales(false, dir);
+        restore(List.of());
+        settle();
+        Shard removed = world.shards.get(1);
+        removed.command(Command.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
+        removed.give(Move.newBuilder()
+                .setSlots(removed.placement().slotsOf(1).toBytes())
+                .build());
+        for (int seconds = 0; !removed.placement().slotsOf(1).isEmpty(); seconds++) {
+            assertThat(seconds).as("seconds until it is drained").isLessThan(60);
+            world.time.pass(Duration.ofSeconds(1));
+        }
+        world.listShards(1);
+
+        assertThatCode(this::readToTheEnd).as("this known issue seems cured").doesNotThrowAnyException();
+    }
+
+    /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void norIfASlotHasMovedAndWasThenGivenUp(@TempDir Path dir) throws IOException {
+        place(buyTea("k", 1, 100));
+        settle();
+        readToTheEnd();
+        Shard target = world.shards.getFirst();
+        Shard.Rollback copy = target.copyTo(dir.resolve("copy"));
+        moveTheMerchantTo(0);
+        Placement latest = target.placement();
+
+        copy.run();
+        target.command(Command.newBuilder()
+                .setMove(MoveStep.newBuilder()
+                        .setReopen(Reopen.newBuilder()
+                                .setSlots(latest.slotsOf(0).toBytes())
+                                .setPlacement(latest.toBytes()))));
+        assertThat(target.eventsOf(merchant, 0).orElseThrow().getEventsList()).isEmpty();
+        assertThat(reader.seen).hasSize(1);
+        assertThatCode(this::readToTheEnd).as("this known issue seems cured").doesNotThrowAnyException();
     }
 
     /** The reader has had both. The lost one has the lower slot, and so came first. */
-    private Response afterTheSecondOfTwoSalesIsLost(boolean apart, Path dir) throws IOException {
+    private void loseTheSecondOfTwoSales(boolean apart, Path dir) throws IOException {
         List<String> sellers = Stream.of(merchant, world.subjectOn(1, "merchant:o"))
                 .sorted(Comparator.comparingInt(Placement::slotOf))
                 .toList();
@@ -147,7 +187,6 @@ class FeedTest extends Shop {
         shard.elect();
         assertThat(shard.eventsOf(sellers.getFirst(), 0).orElseThrow().getEventsList())
                 .isEmpty();
-        return world.ask(reader.request());
     }
 
     @Test
@@ -165,19 +204,61 @@ class FeedTest extends Shop {
         assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
     }
 
-    /** Expected to fail: see "Lost history" in journal/feed.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
     @Test
-    void butNotOnceThatMoveHasBeenMadeAgain(@TempDir Path dir) throws IOException {
+    void soItIsOnceThatMoveHasBeenMadeAgain(@TempDir Path dir) throws IOException {
         sellAfterALoss(true, dir);
         moveTheMerchantTo(0);
 
+        assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    @Test
+    void soItIsIfTheLossHasUndoneTheGroupOnWhichItWasRead(@TempDir Path dir) throws IOException {
+        List<Shard.Rollback> copies = copyAll(dir);
+        world.addShard();
+        moveTheMerchantTo(2);
         readToTheEnd();
-        assertThat(reader.seen)
-                .map(FeedReader.Seen::merchant)
-                .as("this known issue seems cured")
-                .hasSize(1)
-                .doesNotContain(merchant);
+
+        world.shards.get(2).host.freeze();
+        world.listShards(2);
+        restore(copies);
+        for (int pages = 0; pages < 3 && world.ask(reader.request()).hasFeed(); pages++) {
+            reader.take(world.ask(reader.request()).getFeed());
+        }
+        assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    @Test
+    void aCursorFromBeforeALossGoesOnWithoutARepeatWhateverHasMoved(@TempDir Path dir) throws IOException {
+        place(buyTea("before", 1, 100));
+        moveTheMerchantTo(0);
+        readToTheEnd();
+        List<Shard.Rollback> copies = copyAll(dir);
+        place(buyTea("lost", 1, 100));
+        moveTheMerchantTo(1);
+
+        world.shards.forEach(shard -> shard.clockAheadMs = -20_000);
+        restore(copies);
+        place(buyTea("after", 1, 100));
+        moveTheMerchantTo(1);
+        world.shards.forEach(shard -> shard.clockAheadMs = 0);
+        readToTheEnd();
+        assertThat(reader.seen).extracting(FeedReader.Seen::sequence).containsExactlyInAnyOrder(1L, 2L);
+        assertThat(reader.repeats).isZero();
+    }
+
+    @Test
+    void slotsThatHaveMovedToAShardThatIsDownGet503() {
+        readToTheEnd();
+        moveTheMerchantTo(0);
+        place(buyTea("k", 1, 100));
+        settle();
+        world.shards.get(0).host.freeze();
+        assertThat(world.attempt(0, reader.request())).isNotInstanceOf(Reply.Answer.class);
+
+        world.shards.get(0).host.thaw();
+        readToTheEnd();
+        assertThat(reader.seen).hasSize(1);
     }
 
     /** Another merchant sells before the loss, and ours after it, at an earlier time. */
@@ -188,10 +269,7 @@ class FeedTest extends Shop {
         slow.clockAheadMs = -20_000;
         settle();
         place(Calls.checkout(world.subjectOn(0, "shopper:far"), "before", other, "tea", 1, 100));
-        List<Shard.Rollback> copies = new ArrayList<>();
-        for (Shard shard : world.shards) {
-            copies.add(shard.copyTo(dir.resolve("copy-" + copies.size())));
-        }
+        List<Shard.Rollback> copies = copyAll(dir);
         slow.clockAheadMs = 0;
         if (moves) {
             moveTheMerchantTo(0);
@@ -200,13 +278,7 @@ class FeedTest extends Shop {
         readToTheEnd();
 
         slow.clockAheadMs = -20_000;
-        for (Shard.Rollback copy : copies) {
-            copy.run();
-        }
-        world.shards.forEach(Shard::elect);
-        world.restartLedger(0);
-        world.restartLedger(1);
-        world.restartPricing(0, World.PRICING);
+        restore(copies);
         place(Calls.checkout(world.subjectOn(1, "shopper:near"), "after", merchant, "tea", 1, 100));
         slow.clockAheadMs = 0;
         settle();
@@ -296,6 +368,24 @@ class FeedTest extends Shop {
         return world.ask(Request.newBuilder()
                 .setCaller("operator:help")
                 .setReadAnyOrder(OrderRef.newBuilder().setOrderId(id)));
+    }
+
+    private List<Shard.Rollback> copyAll(Path dir) throws IOException {
+        List<Shard.Rollback> copies = new ArrayList<>();
+        for (Shard shard : world.shards) {
+            copies.add(shard.copyTo(dir.resolve("copy-" + copies.size())));
+        }
+        return copies;
+    }
+
+    private void restore(List<Shard.Rollback> copies) throws IOException {
+        for (Shard.Rollback copy : copies) {
+            copy.run();
+        }
+        world.shards.forEach(Shard::elect);
+        world.restartLedger(0);
+        world.restartLedger(1);
+        world.restartPricing(0, World.PRICING);
     }
 
     private void moveTheMerchantTo(int shard) {

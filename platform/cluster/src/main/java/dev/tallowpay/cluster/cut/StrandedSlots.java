@@ -48,12 +48,11 @@ final class StrandedSlots {
                 new ArrayList<>(Collections.nCopies(groups.numbers().getLast() + 1, Giving.getDefaultInstance()));
         Placement known = Placement.of(cluster.slotTable());
         Slots open = Slots.NONE;
+        long latestMs = 0;
         for (int group : groups.numbers()) {
-            holdings.set(
-                    group,
-                    groups.ask(group, "give", Move.getDefaultInstance())
-                            .getMove()
-                            .getGiving());
+            Answer answer = groups.ask(group, "give", Move.getDefaultInstance());
+            holdings.set(group, answer.getMove().getGiving());
+            latestMs = Math.max(latestMs, answer.getTimeMs());
             Placement its = Placement.parse(holdings.get(group).getPlacement());
             known = known.merge(its);
             open = open.plus(its.slotsOf(group));
@@ -62,6 +61,10 @@ final class StrandedSlots {
             Slots left = known.slotsOf(target).minus(open);
             if (!left.isEmpty() && holdings.stream().anyMatch(Giving::hasLeft)) {
                 return false;
+            }
+            if (!left.isEmpty()) {
+                // Their next entries must not be dated before they left their last holder.
+                groups.write(target, "tick", Long.toString(latestMs));
             }
             SlotCarrier carrier = new SlotCarrier(groups, target, report);
             left = left.minus(takeOffline(carrier, left, known, holdings));

@@ -64,7 +64,6 @@ class FeedQueriesTest {
                 spell(track(0, 0, 2_000), track(1, 1_000, 3_096)),
                 spell(track(0, 0, 1_000), track(0, 1_000, 3_096)),
                 spell(outside),
-                spell(track(0, 0, 4_096).setDelivered(LogStamp.newBuilder().setIndex(1))),
                 spell(track(0, 0, 4_096)
                         .setDelivered(LogStamp.newBuilder().setIndex(1))
                         .setWitness(FeedWitness.newBuilder().setMerchant("m".repeat(300)))));

@@ -82,11 +82,6 @@ public record Strand(BitSet slots, long fromMs, @Nullable FeedPlace place) {
                         : place.toBuilder().clearMerchant().clearSequence().build());
     }
 
-    /** It repeats nothing if none of its events from this time on was given out. */
-    public Strand noFurtherThan(long timeMs) {
-        return new Strand(slots, Math.clamp(timeMs, 0, fromMs), place);
-    }
-
     private Strand only(BitSet some) {
         return new Strand(some, fromMs, place != null && some.get(place.getSlot()) ? place : null);
     }

@@ -18,6 +18,7 @@ final class Draft {
     private final FieldWriter out = new FieldWriter();
     private int room;
     private @Nullable Posted latest;
+    private boolean tied;
 
     Draft(int bytes) {
         room = bytes;
@@ -40,6 +41,9 @@ final class Draft {
                 .end();
         room -= bytesOf(event);
         if (latest == null || event.postedMs() >= latest.postedMs()) {
+            tied = latest != null
+                    && event.postedMs() == latest.postedMs()
+                    && (tied || Window.BY_BYTES.compare(event.merchant(), latest.merchant()) != 0);
             latest = event;
         }
     }
@@ -54,6 +58,7 @@ final class Draft {
                         .setSequence(latest.sequence())
                         .setDigest(EventDigests.of(Records.parse(Entry.parser(), latest.entry())))
                         .setPostedMs(latest.postedMs())
+                        .setTied(tied)
                         .build();
     }
 

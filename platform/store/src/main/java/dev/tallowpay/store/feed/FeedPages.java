@@ -11,7 +11,6 @@ import dev.tallowpay.store.api.v4.FeedTrack;
 import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
-import dev.tallowpay.store.api.v4.LogStamp;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.FetchCache;
@@ -29,6 +28,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
 /**
@@ -83,12 +83,12 @@ public final class FeedPages {
         FeedTrack track = query.getTrack();
         List<Strand> strands = strandsOf(track);
         if (!check.isInTheLog(track.getSeen())) {
-            if (!check.holdsAll(Strand.slotsOf(strands)) || !check.hasAllThatWasDelivered(track)) {
+            OptionalLong keptUntilMs = check.keptUntilMs(track);
+            if (keptUntilMs.isEmpty()) {
                 return Answers.rejected(Rejection.Reason.UNKNOWN_CURSOR);
             }
-            strands = strands.stream()
-                    .map(strand -> strand.backTo(track.getLatestMs()))
-                    .toList();
+            long fromMs = Math.max(keptUntilMs.getAsLong(), query.getSinceMs());
+            strands = strands.stream().map(strand -> strand.backTo(fromMs)).toList();
         }
         Reading reading = new Reading(track, strands);
         int bytes = Math.clamp(query.getBytes(), 1, StoreLimits.PAGE_BYTES);
@@ -156,7 +156,7 @@ public final class FeedPages {
         /** Of slots that are frozen, or have only just come. */
         private final List<Strand> waiting = new ArrayList<>();
 
-        private final LogStamp stamp = check.stamp();
+        private final List<Strand> moved = new ArrayList<>();
         private final FeedPage.Builder page = FeedPage.newBuilder();
 
         Reading(FeedTrack track, List<Strand> strands) {
@@ -174,16 +174,15 @@ public final class FeedPages {
                                     && parts.holdings.arrivedBefore(slot) <= snapshot.sealedBefore());
                 }
             }
-            List<Strand> moved = new ArrayList<>();
             for (Strand strand : strands) {
                 addUnlessEmpty(strand.within(open), served);
                 addUnlessEmpty(strand.within(held).without(open), waiting);
                 addUnlessEmpty(strand.without(held), moved);
             }
             served.sort(Comparator.comparingLong(Strand::fromMs));
-            page.setTrack(track.toBuilder().clearStrands().setSeen(stamp));
-            if (!moved.isEmpty()) {
-                page.addAllMoved(Strand.joined(moved)).setWhereabouts(parts.holdings.describe());
+            page.setTrack(check.stamped(track).clearStrands());
+            if (!moved.isEmpty() || track.getAwaitsSlots()) {
+                page.setWhereabouts(parts.holdings.describe()).setGroups(parts.holdings.shards());
             }
         }
 
@@ -198,11 +197,8 @@ public final class FeedPages {
             }
             FeedWitness latest = sweep.draft.witness();
             if (latest != null) {
-                FeedTrack.Builder track = page.setEvents(sweep.draft.finish()).getTrackBuilder();
-                track.setLatestMs(Math.max(track.getLatestMs(), latest.getPostedMs()));
-                if (latest.getPostedMs() >= track.getWitness().getPostedMs()) {
-                    track.setDelivered(stamp).setWitness(check.placed(latest));
-                }
+                TrackCheck.noteGivenOut(
+                        latest, page.setEvents(sweep.draft.finish()).getTrackBuilder());
             }
             List<Strand> after = new ArrayList<>(served);
             after.remove(window.strand);
@@ -219,7 +215,8 @@ public final class FeedPages {
                             strand -> strand.fromMs() < nowMs && !strand.slots().isEmpty());
             List<Strand> all = new ArrayList<>(after);
             all.addAll(waiting);
-            page.setMore(sawMore || behind || !waiting.isEmpty() || page.getMovedCount() > 0)
+            all.addAll(moved);
+            page.setMore(sawMore || behind || !waiting.isEmpty())
                     .getTrackBuilder()
                     .addAllStrands(Strand.joined(all));
             return Answer.newBuilder()

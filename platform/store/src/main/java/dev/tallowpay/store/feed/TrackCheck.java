@@ -1,7 +1,6 @@
 package dev.tallowpay.store.feed;
 
 import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.FeedTrack;
 import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
@@ -9,49 +8,76 @@ import dev.tallowpay.store.api.v4.LogStamp;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.commands.Parts;
 import dev.tallowpay.store.requests.Parties;
-import java.util.BitSet;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
-/** Whether this group still has the history that a reader has read. A loss takes the end of a log, so the latest event stands for all. */
+/**
+ * Whether this group still has the history that a reader has read. A loss takes the end of a log. So any point that it still has,
+ * after the last slot came, shows that the track's slots have all their earlier events, and will get no more of those times.
+ */
 record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<OptionalInt> checksumOfEntry) {
-    LogStamp stamp() {
-        long index = group.getAppliedIndex();
-        return LogStamp.newBuilder()
-                .setIndex(index)
-                .setChecksum(checksumOfEntry.apply(index).orElse(0))
-                .build();
-    }
-
-    /** A track that has no stamp has read nothing here. */
+    /** A track that has no such stamp needs none. */
     boolean isInTheLog(LogStamp stamp) {
         return stamp.getIndex() == 0
                 || (stamp.getIndex() > 0
                         && checksumOfEntry.apply(stamp.getIndex()).equals(OptionalInt.of(stamp.getChecksum())));
     }
 
-    /** For any thread. */
-    FeedWitness placed(FeedWitness witness) {
-        return witness.toBuilder()
-                .setArrivedBefore(parts.holdings.arrivedBefore(Names.slotOf(Names.merchant(witness.getMerchant()))))
-                .build();
-    }
-
-    /** If a loss has undone a slot's move, this group's events say nothing of the time at which that slot goes on. */
-    boolean holdsAll(BitSet slots) {
-        Placement placement = parts.holdings.placement();
-        return slots.stream().allMatch(slot -> placement.shardOfSlot(slot) == parts.holdings.number());
-    }
-
-    /** A witness that has left, or has been brought here again, says nothing of what was lost here. */
-    boolean hasAllThatWasDelivered(FeedTrack track) {
-        if (isInTheLog(track.getDelivered())) {
-            return true;
+    /** For a track whose last reading is lost: the time of such a point. Empty if none covers all that was given out. */
+    OptionalLong keptUntilMs(FeedTrack track) {
+        if (!isInTheLog(track.getArrived())) {
+            return OptionalLong.empty();
         }
+        long stampedMs = Math.max(
+                track.getArrived().getTimeMs(),
+                isInTheLog(track.getDelivered()) ? track.getDelivered().getTimeMs() : 0);
+        if (!track.hasWitness() || track.getWitness().getPostedMs() < stampedMs) {
+            return OptionalLong.of(stampedMs);
+        }
+        return isLastOfAllAndInTheLog(track)
+                ? OptionalLong.of(track.getWitness().getPostedMs())
+                : OptionalLong.empty();
+    }
+
+    /** For a track that has passed. */
+    FeedTrack.Builder stamped(FeedTrack track) {
+        long index = group.getAppliedIndex();
+        LogStamp now = LogStamp.newBuilder()
+                .setIndex(index)
+                .setChecksum(checksumOfEntry.apply(index).orElse(0))
+                .setTimeMs(group.getTimeMs())
+                .build();
+        FeedTrack.Builder stamped = track.toBuilder().setSeen(now);
+        long arrivals = parts.holdings.arrivals();
+        if (arrivals != track.getArrivals()) {
+            stamped.setArrivals(arrivals).setArrived(now);
+        }
+        return isInTheLog(track.getSeen()) || isInTheLog(track.getDelivered()) ? stamped : stamped.setDelivered(now);
+    }
+
+    /** Notes a page's latest event in a track that is {@link #stamped}. */
+    static void noteGivenOut(FeedWitness event, FeedTrack.Builder track) {
+        if (event.getPostedMs() >= track.getDelivered().getTimeMs()) {
+            track.setDelivered(track.getSeen());
+        }
+        FeedWitness earlier = track.getWitness();
+        if (!track.hasWitness() || event.getPostedMs() > earlier.getPostedMs()) {
+            track.setWitness(event);
+        } else if (event.getPostedMs() == earlier.getPostedMs()) {
+            boolean tied =
+                    event.getTied() || earlier.getTied() || !event.getMerchant().equals(earlier.getMerchant());
+            track.setWitness((event.getSequence() > earlier.getSequence() ? event : earlier)
+                    .toBuilder().setTied(tied));
+        }
+    }
+
+    /** A witness that has left, or may have been brought here again, says nothing of this log. */
+    private boolean isLastOfAllAndInTheLog(FeedTrack track) {
         FeedWitness witness = track.getWitness();
         Party merchant = Names.merchant(witness.getMerchant());
         byte[] owner = Parties.keyOf(merchant);
-        if (!parts.holdings.mayHold(owner) || !placed(witness).equals(witness)) {
+        if (witness.getTied() || !parts.holdings.mayHold(owner) || parts.holdings.arrivals() != track.getArrivals()) {
             return false;
         }
         parts.past.requireSearchable(owner);

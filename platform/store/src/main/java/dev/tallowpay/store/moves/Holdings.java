@@ -151,6 +151,11 @@ public final class Holdings {
         return handedOver;
     }
 
+    /** How many slots have ever come. */
+    public long arrivals() {
+        return handedOver + held().size() - founding.slotsOf(number).size();
+    }
+
     long lastMove() {
         return lastMove;
     }

@@ -3,6 +3,7 @@ package dev.tallowpay.system;
 import static dev.tallowpay.client.TallowpayClient.FROM_START;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.client.Call;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.CartLine;
 import dev.tallowpay.client.Messages.Event;
@@ -54,6 +55,17 @@ class ClientLibraryTest {
         return new TallowpayClient(Clients.settings(running.control(), subject, gateways));
     }
 
+    /** A read of the feed that takes over a second is refused with no ticket, so its caller must send it again. */
+    private static FeedPage pageOf(Call<FeedPage> read) {
+        return Eventually.get("a page of the feed", () -> {
+            Result<FeedPage> result = read.sendAsync().join();
+            boolean busy = result.problem()
+                    .filter(problem -> problem.status() == 503 || problem.status() == 504)
+                    .isPresent();
+            return busy ? Optional.empty() : Optional.of(result.orElseThrow());
+        });
+    }
+
     @Test
     void theWholeApi() throws Exception {
         try (TestCluster running = up()) {
@@ -72,9 +84,7 @@ class ClientLibraryTest {
             Write<Receipt> payment = ann.checkout(BASKET, 100).withKey(" \"odd\" / key\\ ");
             Receipt receipt = payment.send().orElseThrow();
             TallowpayClient support = client(running, "operator:support");
-            FeedPage sales = support.feed(TallowpayClient.FROM_START, Duration.ofSeconds(20))
-                    .send()
-                    .orElseThrow();
+            FeedPage sales = pageOf(support.feed(TallowpayClient.FROM_START, Duration.ofSeconds(20)));
             assertThat(sales.events()).singleElement().satisfies(sale -> {
                 assertThat(sale.orderId()).isEqualTo(receipt.orderId());
                 assertThat(sale.items())
@@ -83,14 +93,10 @@ class ClientLibraryTest {
                                 .orElseThrow()
                                 .items());
             });
-            assertThat(support.feed(sales.next(), Duration.ZERO)
-                            .send()
-                            .orElseThrow()
-                            .events())
+            assertThat(pageOf(support.feed(sales.next(), Duration.ZERO)).events())
                     .isEmpty();
             Instant later = Instant.parse(sales.events().getFirst().time()).plusMillis(1);
-            assertThat(support.feedSince(later, 0, 1).send().orElseThrow().events())
-                    .isEmpty();
+            assertThat(pageOf(support.feedSince(later, 0, 1)).events()).isEmpty();
             assertThat(payment.close().orElseThrow()).isEqualTo(receipt);
             assertThat(ann.lookUpKey(payment.key()).send().orElseThrow().requestId())
                     .isEqualTo(receipt.requestId());

@@ -97,8 +97,23 @@ class OverdueTest {
 
     @Test
     void inHeavyTrafficFewAreLostWhomHiccupsTurnAwayAtTheirSlots() {
+        assertThat(lostOfAStallWithAHiccupEvery(2_000, 50)).isLessThan(1.0 / 80);
+    }
+
+    /** Expected to fail: see journal/at-scale-0.6.0.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void butOneInEverySecondStillCostsMoreThanAHundredthOfThem() {
+        assertThat(lostOfAStallWithAHiccupEvery(1_000, 50))
+                .as("this known issue seems cured")
+                .isGreaterThan(0.01)
+                .as("it has grown")
+                .isLessThan(0.12);
+    }
+
+    private double lostOfAStallWithAHiccupEvery(int period, int millis) {
         int rate = 30_000;
-        server.landsAt = time -> time > 14_000 && time % 2_000 < 50 ? time / 2_000 * 2_000 + 50 : time;
+        server.landsAt = time -> time > 14_000 && time % period < millis ? time / period * period + millis : time;
         server.traffic(rate, 0, 10_000, caller -> {});
         List<Caller> stalled = server.traffic(rate, 10_000, 14_000, caller -> {});
         for (int second = 14; second < 44; second++) {
@@ -108,8 +123,8 @@ class OverdueTest {
         server.stall(10_000, 14_000);
         server.runUntil(44_000);
 
-        assertThat(stalled.stream().filter(caller -> !caller.served()).count()).isLessThan(stalled.size() / 80);
         assertThat(server.busiestSecond()).isLessThanOrEqualTo(rate * 6 / 5);
+        return (double) stalled.stream().filter(caller -> !caller.served()).count() / stalled.size();
     }
 
     /** Expected to fail: see journal/bugs/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */

@@ -3,9 +3,12 @@ package dev.tallowpay.gateway.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
@@ -49,6 +52,25 @@ class CatchUpTest {
 
         warm.abandons(16_000 * MILLI, true);
         assertThat(read.getAsLong()).isEqualTo(1_000);
+    }
+
+    /** Expected to fail: see journal/at-scale-0.6.0.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void inAStallALoopThatIsOnly30MillisecondsLateStillBooksFewOfItsCallers() {
+        var now = new AtomicLong();
+        var warm = new CatchUp(now::get, now::get, now::get);
+        var stalled = new Verdict(new Reply.Refused(Cause.STALLED), 0, null);
+        int read = 0;
+        for (int request = 0; request < 40_000; request++) {
+            now.set(20_000 * MILLI + request * MILLI / 10);
+            if (!warm.dismisses(now.get() - 30 * MILLI, new Deadline(now.get() + 2_000 * MILLI))) {
+                warm.heard(stalled);
+                read++;
+            }
+        }
+
+        assertThat(read).as("this known issue seems cured").isBetween(3_000, 4_000);
     }
 
     @Test

@@ -1,5 +1,5 @@
 # A marketplace's day: offers with tax and fees, refunds, and a drop whose units are ordered by card. The card processor hangs
-# twice, nodes stall, crash and are cut off, and the store grows from 2 groups to 3. The checker adds up money, fees and units,
+# twice, nodes stall, crash and are cut off, and the store grows from 2 groups to 4. The checker adds up money, fees and units,
 # and holds the feed, which is followed throughout, against every merchant's own events.
 duration: 200s
 expects_refusals: true
@@ -15,12 +15,12 @@ streams:
   shop:
     population: shoppers
     mix: marketplace
-    rate: 600
+    rate: 1_500
     keys: {replayed: 1%, conflicting: 1%, racing: 1%}
   drop:
     population: fans
     mix: {card_offer: 40, refund: 2, capture: 3, void: 1, order_read: 2, restock: 1}
-    rate: 120
+    rate: 300
     shape: {hot_merchant: 0.5}
     keys: {replayed: 1%, conflicting: 1%, racing: 1%}
 faults:
@@ -28,7 +28,7 @@ faults:
   - {id: leaders, kind: crash, target: {role: leader}, at: 40s, for: 2s}
   - {id: cut, kind: drop, target: {role: leader}, at: 60s, for: 5s}
   - {id: ledgers, kind: crash, target: {tier: ledger}, at: 85s, for: 2s}
-  - {id: growth, kind: apply, nodes: {store: 9}, at: 110s, for: 70s}
+  - {id: growth, kind: apply, nodes: {store: 12}, at: 110s, for: 70s}
   - {id: giver, kind: crash, target: {group: 0, role: leader}, at: 125s, for: 3s}
 thresholds:
   - {metric: good_share, to: 4s, min: 0.99}

@@ -11,19 +11,17 @@ public record CardProcessor(List<Hang> hangs) {
 
     private static final long FASTEST_NANOS = 100_000_000;
     private static final long SLOWEST_NANOS = 400_000_000;
-    private static final int CATCHING_UP = 3;
     private static final int DECLINED_ONE_IN = 10;
 
-    /** It answers nothing for so long, and then works off its backlog at three times the pace at which that came. */
+    /** It answers nothing for so long, and then its whole backlog at once. */
     public record Hang(Duration at, Duration lasting) {}
 
     /** When it approves a card that it is asked about now; empty if it declines. Times are since the run's start. */
     OptionalLong approval(long nowNanos, RandomGenerator random) {
         long at = nowNanos + random.nextLong(FASTEST_NANOS, SLOWEST_NANOS);
         for (Hang hang : hangs) {
-            long sinceStart = at - hang.at.toNanos();
-            if (sinceStart >= 0) {
-                at = Math.max(at, hang.at.plus(hang.lasting).toNanos() + sinceStart / CATCHING_UP);
+            if (at >= hang.at.toNanos()) {
+                at = Math.max(at, hang.at.plus(hang.lasting).toNanos());
             }
         }
         return random.nextInt(DECLINED_ONE_IN) == 0 ? OptionalLong.empty() : OptionalLong.of(at);

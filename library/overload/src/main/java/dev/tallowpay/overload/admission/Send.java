@@ -31,7 +31,7 @@ public interface Send {
      */
     void answered(long landedAt, boolean replayed);
 
-    /** For one that was {@linkplain #answered answered}, and now makes a second call to the same services. */
+    /** Counts a call to the same services beyond its first, which it has made or now makes. */
     void callsAgain();
 
     /**

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.domain.CreditWait;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
@@ -14,12 +15,15 @@ import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Feedback;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.WorkObserver;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.Span;
 import java.util.function.Consumer;
 
 /** Carries one attempt to the pricing tier whenever admission says so, and turns its end into a {@link Verdict}. */
@@ -132,6 +136,10 @@ final class Forwarding implements Job {
         way.pricing.call(new Call(context, head.shard(), body), new Sent(send, context));
     }
 
+    private boolean isFunding() {
+        return head.flow() == Flow.PAYMENT && new FieldReader(Span.of(body)).seek(Request.FUND_FIELD_NUMBER);
+    }
+
     private void end(Verdict verdict) {
         way.metrics.ended(head.flow(), verdict);
         done.accept(verdict);
@@ -151,6 +159,11 @@ final class Forwarding implements Job {
         public void accept(Reply reply) {
             Feedback feedback = context.feedback();
             send.allowed(feedback.retryShare(), reply instanceof Reply.Answer);
+            if (!(reply instanceof Reply.Refused) && isFunding()) {
+                // It reads its order, and then writes to two shards.
+                send.callsAgain();
+                send.callsAgain();
+            }
             switch (reply) {
                 case Reply.Answer answer -> answered(answer, feedback.landedBy(way.clock));
                 case Reply.Unknown _ -> end(new Verdict(reply, send.unknown()));

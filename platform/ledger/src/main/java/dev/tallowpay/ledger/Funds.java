@@ -47,6 +47,7 @@ record Funds(Loop loop, Settlement settlement, LostOrders lost) {
             if (failure instanceof Reply.Unknown(Cause cause) && cause == Cause.EXPIRED) {
                 exchange.done().accept(failure);
             } else {
+                // Of any shard beside the caller's own. The caller hears only "unavailable".
                 refer.accept(rejecting(Rejection.Reason.PRICES_UNAVAILABLE));
             }
         };
@@ -61,7 +62,7 @@ record Funds(Loop loop, Settlement settlement, LostOrders lost) {
     /** Even an attempt that cannot go on asks its operator's shard, because its key may have been referred before. */
     private static Write.Builder referral(String id, OrderId order, Answer read) {
         if (!read.hasFindings() && !Orders.isUnknown(read)) {
-            return rejecting(Rejection.Reason.PRICES_UNAVAILABLE);
+            return rejecting(read.getRejection().getReason());
         }
         Entry sale = read.getFindings().getOrder().getSale().getEntry();
         if (!read.hasFindings()

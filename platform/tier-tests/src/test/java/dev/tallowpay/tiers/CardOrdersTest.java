@@ -9,6 +9,8 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
@@ -16,8 +18,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** There are five tickets and five rooms at 500 each, and rooms are held. An order has two, a fee of 100, and 20 s to be funded. */
 class CardOrdersTest extends Shop {
@@ -136,6 +141,30 @@ class CardOrdersTest extends Shop {
         assertThat(world.ask(Calls.close(bank, "f")).getKeyState()).isEqualTo(KeyState.KEY_STATE_NOT_APPLIED);
         assertThat(decline(Calls.fund(bank, "f", order))).isEqualTo(Decline.Reason.KEY_CLOSED);
         assertThat(world.ask(Calls.fund(bank, "another", order)).hasFunded()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HISTORY_LOST, HISTORY_LOST", "ARCHIVE_UNAVAILABLE, ARCHIVE_UNAVAILABLE", "COLD, ARCHIVE_UNAVAILABLE"})
+    void aFundingSaysWhyItsOrderCouldNotBeRead(String ofStore, Rejection.Reason told) {
+        Request.Builder funding = Calls.fund(bank, "f", order("ticket"));
+        Host shard = world.shardOf(shopper);
+        Service healthy = Objects.requireNonNull(shard.handler);
+        Answer.Builder unread = Answer.newBuilder();
+        unread.getRejectionBuilder().setReason(dev.tallowpay.store.api.v4.Rejection.Reason.valueOf(ofStore));
+        Service cannotRead = (call, done) -> {
+            if (call.as(dev.tallowpay.store.api.v4.Request.parser()).getQuery().hasOrder()) {
+                done.accept(Reply.Answer.of(unread.build()));
+            } else {
+                healthy.call(call, done);
+            }
+        };
+
+        shard.handler = cannotRead;
+        assertThat(rejection(funding)).isEqualTo(told);
+        shard.handler = healthy;
+        assertThat(world.ask(funding).hasFunded()).isTrue();
+        shard.handler = cannotRead;
+        assertThat(world.ask(funding).getReplayed()).isTrue();
     }
 
     /** As when a card processor wakes. Such a burst is organic, and must only not be multiplied. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.store.api.v4.RevocationList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +64,9 @@ public final class RevocationLists {
     }
 
     private static long hashOf(String subject) {
-        return ByteBuffer.wrap(Names.newSha256().digest(subject.getBytes(UTF_8)))
-                .getLong();
+        byte[] spelling = subject.getBytes(UTF_8);
+        byte[] text = Arrays.copyOf(spelling, Math.max(spelling.length, ShortSha256.BYTES));
+        ShortSha256.ofThisThread().replace(text, spelling.length);
+        return ByteBuffer.wrap(text).getLong();
     }
 }

@@ -78,6 +78,13 @@ class RevokedTokensTest {
                         time -> RevocationLists.revokedBeforeS(inOrder, "shopper:" + time) == Math.max(time, dropped));
     }
 
+    /** The lists are stored, so this never changes. */
+    @Test
+    void aSubjectIsListedByTheStartOfItsSha256() {
+        assertThat(RevocationLists.of("shopper:ann", 1).getSubjectsList()).containsExactly(0x92D839B2AD0713ABL);
+        assertThat(RevocationLists.of("shopper:" + "a".repeat(64), 1).getSubjectsList()).containsExactly(0x2A60D6A3D7650C4CL);
+    }
+
     private static Request revoke(String caller, String subject) {
         return write(caller, "k", Write.newBuilder().setRevoke(party(subject)));
     }

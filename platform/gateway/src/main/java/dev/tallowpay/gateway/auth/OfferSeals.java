@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.auth;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.MessageDigest;
@@ -45,7 +46,8 @@ public final class OfferSeals {
 
     /** Null if the text does not have an offer's form. */
     public @Nullable Unsealed unseal(String offer) {
-        byte[] text = offer.getBytes(US_ASCII);
+        // A plain copy, where ASCII would be searched first. No other byte is base64.
+        byte[] text = offer.getBytes(ISO_8859_1);
         int dot = offer.indexOf('.');
         if (dot < 0 || text.length != offer.length()) {
             return null;

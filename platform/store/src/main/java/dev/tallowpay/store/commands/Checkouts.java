@@ -56,7 +56,7 @@ public final class Checkouts {
             }
         }
         if (accountCount > 0) {
-            payments.postings().accounts().prefetch(accountHashes, accountCount);
+            payments.notices().prefetch(accountHashes, accountCount);
             rows.prefetchFilter(rowHashes, checkouts.size());
             recent.prefetchKeys(keyHashes, checkouts.size());
         }

@@ -43,7 +43,13 @@ public record Notices(
     @Override
     public void prefetch(Sends sends) {
         long[] hashes = sends.ownersHashes();
-        postings.accounts().prefetch(hashes, hashes.length);
+        prefetch(hashes, hashes.length);
+    }
+
+    /** Brings what posting to these owners will read into the processor's cache. */
+    void prefetch(long[] hashes, int count) {
+        postings.accounts().prefetch(hashes, count);
+        fees.prefetch(hashes, count);
     }
 
     @Override
@@ -81,7 +87,7 @@ public record Notices(
 
     /** Follows a merchant's entry that has a {@code fee_change}. The operator is given by its id. */
     void owe(Owner merchant, Span operator, long feeChange) {
-        if (feeChange != 0 && !fees.add(merchant.key(), operator, feeChange)) {
+        if (feeChange != 0 && !fees.add(merchant, operator, feeChange)) {
             sendFees(merchant, Names.operator(operator.text()), feeChange);
         }
     }

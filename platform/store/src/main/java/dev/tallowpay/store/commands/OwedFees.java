@@ -8,6 +8,7 @@ import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
 import dev.tallowpay.store.api.v4.MerchantRecord;
 import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.table.Database;
 import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
@@ -22,6 +23,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fees that have been kept from merchants, and have yet to be sent: one sum for each merchant and operator, so that an
@@ -44,6 +46,7 @@ public final class OwedFees {
         private long amount;
         private boolean changed;
         private boolean inTable;
+        private int hintedAt;
 
         private Sum(Name row, long dueMs) {
             this.row = row;
@@ -52,6 +55,12 @@ public final class OwedFees {
 
         byte[] row() {
             return row.bytes;
+        }
+
+        private boolean isOf(byte[] merchant, Span operator) {
+            byte[] own = row.bytes;
+            return StorageKeys.subject(own).hasBytesOf(StorageKeys.subject(merchant))
+                    && StorageKeys.nameOf(own).skip(ROW.length()).hasBytesOf(operator);
         }
 
         long amount() {
@@ -70,6 +79,12 @@ public final class OwedFees {
     private final NavigableSet<Sum> byTime =
             new TreeSet<>(Comparator.<Sum>comparingLong(sum -> sum.dueMs).thenComparing(sum -> sum.row));
     private final List<Sum> unsaved = new ArrayList<>();
+
+    /** By a merchant's hash, the sum that was last added to there. Unlike the map, it can be prefetched without a row's key. */
+    private final @Nullable Sum[] hints = new Sum[2 * MOST];
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private long prefetched;
 
     /** Call before any entry is applied. */
     OwedFees(Table table, GroupRecord.Builder group) {
@@ -97,19 +112,45 @@ public final class OwedFees {
                 && StorageKeys.nameOf(key).startsWith(ROW);
     }
 
-    /** Returns false, with nothing changed, if there is no room. The merchant is given by its key, and the operator by its id. */
-    boolean add(byte[] merchant, Span operator, long change) {
-        Name row = new Name(StorageKeys.row(merchant, RowKind.MERCHANT, Span.join(ROW, operator)));
-        Sum sum = byRow.get(row);
+    /** Brings the sums that these owners are likely to add to into the processor's cache. */
+    void prefetch(long[] hashes, int count) {
+        long read = 0;
+        for (int i = 0; i < count && !byRow.isEmpty(); i++) {
+            Sum sum = hints[hintOf(hashes[i])];
+            read += sum == null ? 0 : sum.row.bytes.length;
+        }
+        prefetched = read;
+    }
+
+    /** Returns false, with nothing changed, if there is no room. The operator is given by its id. */
+    boolean add(Owner merchant, Span operator, long change) {
+        int place = hintOf(merchant.hash());
+        Sum sum = hints[place];
+        if (sum == null || !sum.isOf(merchant.key(), operator)) {
+            sum = byRow.get(rowOf(merchant, operator));
+        }
         if (sum == null ? byRow.size() >= MOST : Math.abs(sum.amount + change) > StoreLimits.AMOUNT) {
             return false;
         }
         if (sum == null) {
-            sum = open(row, group.getTimeMs() + GATHER_MILLIS);
+            sum = open(rowOf(merchant, operator), group.getTimeMs() + GATHER_MILLIS);
+        }
+        if (hints[place] != sum) {
+            hints[sum.hintedAt] = null;
+            hints[place] = sum;
+            sum.hintedAt = place;
         }
         sum.amount += change;
         noteChanged(sum);
         return true;
+    }
+
+    private int hintOf(long hash) {
+        return (int) hash & (hints.length - 1);
+    }
+
+    private static Name rowOf(Owner merchant, Span operator) {
+        return new Name(StorageKeys.row(merchant.key(), RowKind.MERCHANT, Span.join(ROW, operator)));
     }
 
     /** One that a move has brought. */
@@ -122,6 +163,7 @@ public final class OwedFees {
         Sum sum = byRow.remove(new Name(row));
         if (sum != null) {
             byTime.remove(sum);
+            hints[sum.hintedAt] = null;
             sum.changed = false;
             if (sum.inTable) {
                 table.delete(row);

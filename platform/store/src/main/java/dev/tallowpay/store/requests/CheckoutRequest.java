@@ -35,6 +35,7 @@ final class CheckoutRequest {
     long total;
     boolean clearsCart;
     long epoch;
+    CheckoutExtras extras = CheckoutExtras.NONE;
 
     private Span serial = Span.EMPTY;
 
@@ -42,9 +43,6 @@ final class CheckoutRequest {
     private Span lines = Span.EMPTY;
 
     private Span reference = Span.EMPTY;
-    private long holdS;
-    private long reservation;
-    private FlatTerms terms = FlatTerms.NONE;
 
     private CheckoutRequest() {}
 
@@ -63,11 +61,6 @@ final class CheckoutRequest {
         return searchedBefore == NOT_SEARCHED && serial.length() == 0;
     }
 
-    /** Whether its entries have more than lines and a reference. */
-    boolean hasExtras() {
-        return holdS != 0 || reservation != 0 || terms.exist();
-    }
-
     byte[] serial() {
         return serial.length() == Names.SERIAL_BYTES ? serial.toByteArray() : Names.serialOfSpelling(spelling());
     }
@@ -79,11 +72,7 @@ final class CheckoutRequest {
             out.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
         }
         out.span(Entry.REFERENCE_FIELD_NUMBER, reference);
-        return hasExtras()
-                ? out.integer(Entry.HOLD_S_FIELD_NUMBER, holdS)
-                        .integer(Entry.RESERVATION_FIELD_NUMBER, reservation)
-                        .span(Entry.TERMS_FIELD_NUMBER, terms.bytes())
-                : out;
+        return extras.exist() ? extras.write(out) : out;
     }
 
     private boolean readRequest(Fields in) {
@@ -178,11 +167,12 @@ final class CheckoutRequest {
         if (in.has(Checkout.REFERENCE_FIELD_NUMBER)) {
             reference = in.text();
         }
-        holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
+        long holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
         clearsCart = in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0;
-        reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
-        terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
+        long reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
+        FlatTerms terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
         total = terms.totalWith(total);
+        extras = new CheckoutExtras(holdS, reservation, terms);
         in.leave(outer);
     }
 

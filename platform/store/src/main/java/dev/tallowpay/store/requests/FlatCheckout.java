@@ -76,17 +76,15 @@ public final class FlatCheckout {
     private final Owner merchant;
     private final Span key;
     private final byte[] serial = new byte[Names.SERIAL_BYTES];
+    private final CheckoutExtras extras;
 
-    /** The shared fields, read only if there are more than lines and a reference. */
-    private final @Nullable FlatEntry extras;
-
-    private FlatCheckout(byte[] record, Owner shopper, Owner merchant, int keyAt) {
+    private FlatCheckout(byte[] record, Owner shopper, Owner merchant, int keyAt, CheckoutExtras extras) {
         this.record = record;
         this.shopper = shopper;
         this.merchant = merchant;
+        this.extras = extras;
         key = new Span(record, keyAt, keyBytes(record));
         System.arraycopy(record, keyAt + key.length() + SERIAL_AT, serial, 0, Names.SERIAL_BYTES);
-        extras = (record[FLAGS_AT] & HAS_EXTRAS) == 0 ? null : FlatEntry.parse(shared(), true);
     }
 
     /**
@@ -135,7 +133,10 @@ public final class FlatCheckout {
                     record,
                     Owner.placedAt(record, SHOPPER_AT, Party.SHOPPER_FIELD_NUMBER, HEAD.length()),
                     Owner.placedAt(record, MERCHANT_AT, Party.MERCHANT_FIELD_NUMBER, merchantsId),
-                    keyAt);
+                    keyAt,
+                    (record[FLAGS_AT] & HAS_EXTRAS) == 0
+                            ? CheckoutExtras.NONE
+                            : CheckoutExtras.in(Span.of(record).skip(sharedAt)));
         } catch (InvalidRequest e) {
             return null;
         }
@@ -155,7 +156,7 @@ public final class FlatCheckout {
         byte[] record = request.writeShared(out.fields(request.key), serial).finish();
         record[0] = MARK;
         record[PREAMBLE_BYTES] = BODY_MARK;
-        record[FLAGS_AT] = (byte) ((request.clearsCart ? CLEARS_CART : 0) | (request.hasExtras() ? HAS_EXTRAS : 0));
+        record[FLAGS_AT] = (byte) ((request.clearsCart ? CLEARS_CART : 0) | (request.extras.exist() ? HAS_EXTRAS : 0));
         request.shopper.putPlace(record, SHOPPER_AT);
         request.merchant.putPlace(record, MERCHANT_AT);
         byte[] keyRow = StorageKeys.row(request.shopper.key(), RowKind.EXPIRING_KEY, Span.of(serial));
@@ -166,7 +167,7 @@ public final class FlatCheckout {
         LONG.set(record, EPOCH_AT, request.epoch);
         LONG.set(record, AFTER_AT, request.afterMs | (long) request.key.length() << AFTER_BITS);
         record[REQUEST_ID_AT] = (byte) request.requestId.length();
-        return new FlatCheckout(record, request.shopper, request.merchant, keyAt);
+        return new FlatCheckout(record, request.shopper, request.merchant, keyAt, request.extras);
     }
 
     /** As a log of format 7 holds it. */
@@ -267,11 +268,11 @@ public final class FlatCheckout {
     }
 
     public long reservation() {
-        return extras == null ? 0 : extras.reservation();
+        return extras.reservation();
     }
 
     public FlatTerms terms() {
-        return extras == null ? FlatTerms.NONE : extras.terms();
+        return extras.terms();
     }
 
     public long epoch() {
@@ -279,7 +280,6 @@ public final class FlatCheckout {
     }
 
     public Movement movement() {
-        Span shared = shared();
         return new Movement(
                 Entry.Kind.ORDER_VALUE,
                 merchant,
@@ -288,8 +288,8 @@ public final class FlatCheckout {
                 0,
                 0,
                 Span.of(serial),
-                extras == null ? shared : shared.first(shared.length() - extras.tailBytes()),
-                extras == null ? 0 : extras.holdS(),
+                extras.beforeTerms(shared()),
+                extras.holdS(),
                 reservation(),
                 0,
                 terms(),

@@ -37,7 +37,8 @@ class LimitsTest {
 
     private Topology withOffers(String rule) throws IOException {
         String text = "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 1100, offers: %s}".formatted(rule);
-        return Topology.load(Files.writeString(dir.resolve(rule + ".yaml"), text).toString());
+        return Topology.load(
+                Files.writeString(dir.resolve(rule + ".yaml"), text).toString());
     }
 
     private static Response inFormat(Cluster cluster, int format) {

@@ -70,10 +70,7 @@ class QueuedStepsTest {
         long now = bench.nanos();
         var deadline = new Deadline(now + 21 * SECOND);
         var head = new Head(Flow.PAYMENT, shard, key, true, false, key, now, deadline, 0, 0, null);
-        bench.submit(
-                0,
-                new Attempt(head, request, Trace.NONE, key, 1),
-                verdict -> replies.add(verdict.reply()));
+        bench.submit(0, new Attempt(head, request, Trace.NONE, key, 1), verdict -> replies.add(verdict.reply()));
     }
 
     private void count(Windows ofStore, int times) {

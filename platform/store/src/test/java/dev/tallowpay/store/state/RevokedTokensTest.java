@@ -82,7 +82,8 @@ class RevokedTokensTest {
     @Test
     void aSubjectIsListedByTheStartOfItsSha256() {
         assertThat(RevocationLists.of("shopper:ann", 1).getSubjectsList()).containsExactly(0x92D839B2AD0713ABL);
-        assertThat(RevocationLists.of("shopper:" + "a".repeat(64), 1).getSubjectsList()).containsExactly(0x2A60D6A3D7650C4CL);
+        assertThat(RevocationLists.of("shopper:" + "a".repeat(64), 1).getSubjectsList())
+                .containsExactly(0x2A60D6A3D7650C4CL);
     }
 
     private static Request revoke(String caller, String subject) {

@@ -54,4 +54,5 @@ A hold can so run out in the first 2 s in which an archive hangs, as it can duri
 
 `HoldsWithoutArchiveTest` failed once in a full run: a capture after a cold start got 409. With the hold due 0.7 s earlier, it failed one run of four.
 A leader that cannot read the archive hands over, so the one that ends the wait may have known of it for only milliseconds, and it logged that as the group's wait. Holds that had fallen due under earlier leaders got no reprieve.
-The test shows it only if its jump in time shares an entry with the reprieve, which idle ledgers' rarer pulls have probably made likelier. The wait now counts from the replica's start (`KeptOutTest`).
+The test shows it only if its jump in time shares an entry with the reprieve, which idle ledgers' rarer pulls have probably made likelier. Counting the wait from the replica's start was not enough: a model-run outside test killed one replica during the wait, and lost 2 of 2 holds when it led.
+No replica knows when the wait began, so the reprieve now covers every open hold (`KeptOutTest`). The price is that a hold which ran out while the cluster was stopped lasts five more minutes, if the start then waited for the archive.

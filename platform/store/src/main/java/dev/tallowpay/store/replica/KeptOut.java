@@ -32,15 +32,13 @@ final class KeptOut {
     private final Clock clock;
     private final Set<String> merchants = new LinkedHashSet<>();
     private final Set<String> notedThisSecond = new HashSet<>();
-    private final long startedAt;
     private long secondBegan;
     private boolean all;
     private long notedAt;
 
     KeptOut(Clock clock) {
         this.clock = clock;
-        startedAt = clock.nanos();
-        secondBegan = startedAt;
+        secondBegan = clock.nanos();
     }
 
     void noteOwnerOf(byte[] refused) {
@@ -64,8 +62,8 @@ final class KeptOut {
     }
 
     /**
-     * The group takes no new key until it has read the archive. This replica may have found that out only as its latest
-     * leader, so the wait counts from its start. Holds that fell due while the group served have expired already.
+     * The group takes no new key until it has read the archive. The wait may be older than this process, so it counts for
+     * every hold that is still open. Those that fell due while the group served have expired already.
      */
     void noteAll() {
         note();
@@ -84,7 +82,7 @@ final class KeptOut {
         }
         Reprieve.Builder reprieve = Reprieve.newBuilder().addAllMerchants(merchants);
         if (all) {
-            reprieve.setAllWaitedMs(Duration.ofNanos(clock.nanos() - startedAt).toMillis());
+            reprieve.setAllWaitedMs(Long.MAX_VALUE);
         }
         merchants.clear();
         all = false;

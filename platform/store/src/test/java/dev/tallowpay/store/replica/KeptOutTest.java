@@ -13,10 +13,9 @@ import org.junit.jupiter.api.Test;
 
 class KeptOutTest {
     @Test
-    void aLeaderThatHasOnlyJustMissedTheArchiveCountsTheWaitOfThoseBeforeIt() throws InvalidProtocolBufferException {
+    void aReplicaThatHasOnlyJustStartedCountsTheWaitOfThoseBeforeIt() throws InvalidProtocolBufferException {
         var now = new AtomicLong(77);
         var keptOut = new KeptOut(now::get);
-        now.addAndGet(Duration.ofSeconds(6).toNanos());
         keptOut.noteAll();
         now.addAndGet(Duration.ofMillis(50).toNanos());
 
@@ -25,6 +24,6 @@ class KeptOutTest {
 
         assertThat(logged).hasSize(1);
         Request request = Request.parseFrom(logged.getFirst().body());
-        assertThat(request.getCommand().getReprieve().getAllWaitedMs()).isEqualTo(6_050);
+        assertThat(request.getCommand().getReprieve().getAllWaitedMs()).isEqualTo(Long.MAX_VALUE);
     }
 }

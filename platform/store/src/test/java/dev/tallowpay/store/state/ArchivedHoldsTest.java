@@ -117,6 +117,23 @@ class ArchivedHoldsTest {
         assertThat(held(MERCHANT)).isZero();
     }
 
+    @Test
+    void aWaitOfUnknownLengthKeepsEveryOpenHold() {
+        tickAt(0);
+        sell(MERCHANT, "long due");
+
+        long end = 1_000_000;
+        Reprieve.Builder waited = Reprieve.newBuilder().setAllWaitedMs(Long.MAX_VALUE);
+        replica.ask(Build.command(Command.newBuilder().setReprieve(waited)).toBuilder()
+                .setAfterMs(START_MS + end)
+                .build());
+
+        tickAt(end + GRACE_MS - 1);
+        assertThat(held(MERCHANT)).isEqualTo(7);
+        tickAt(end + GRACE_MS);
+        assertThat(held(MERCHANT)).isZero();
+    }
+
     private void sell(String merchant, String key) {
         replica.ask(Build.changed(
                 Build.transfer(SHOPPER, key, merchant, 7),

@@ -8,9 +8,11 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.ApiClient;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +42,22 @@ class OpenApiTest {
             assertThat(replay.headers().firstValue("Idempotent-Replayed")).contains("true");
             assertThat(replay.body()).isEqualTo(first.body());
             return first.body();
+        }
+
+        /** A ledger gives it only a second, whatever its deadline. */
+        String readFeed() throws IOException {
+            HttpResponse<String> page = Eventually.get("a page of the feed", () -> {
+                try {
+                    return Optional.of(api.send(
+                                    gateway, "operator:o", "GET /v1/feed?wait_ms=5000", "", "Deadline-Ms", "10000"))
+                            .filter(answer -> answer.statusCode() != 503 && answer.statusCode() != 504);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+            assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
+            document.check("", page);
+            return page.body();
         }
 
         String read(String subject, String path) throws IOException {
@@ -134,7 +152,7 @@ class OpenApiTest {
         assertThat(caller.read(seller, "/v1/events?wait_ms=5000")).contains("capture", "void", "payout");
         assertThat(caller.read(seller, "/v1/events?after=5&wait_ms=200")).contains("\"events\":[]");
         assertThat(caller.read("operator:o", first)).isEqualTo(caller.read(seller, first));
-        assertThat(caller.read("operator:o", "/v1/feed?wait_ms=5000"))
+        assertThat(caller.readFeed())
                 .contains("\"sku\":\"room\"", "capture", "refund")
                 .doesNotContain("payout");
         caller.expect(403, seller, "GET /v1/feed", "-", "");

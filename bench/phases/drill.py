@@ -117,7 +117,7 @@ class Drill:
             for node in listed["nodes"]
         }
 
-    def steps(self) -> list[Step]:
+    def steps(self, joined: bool) -> list[Step]:
         plan, zero, periods = self.plan, float("inf"), {}
         for line in self.lines():
             if found := PROGRESS.match(line.replace(",", "")):
@@ -127,6 +127,8 @@ class Drill:
                 if max(periods) >= plan.end_of(len(plan.rates) - 1):
                     break
         spans = [(plan.start_of(step), plan.end_of(step)) for step in range(len(plan.rates))]
+        if joined:
+            spans = [(spans[0][0], spans[-1][1])]
         return [
             Step(zero + start, zero + end, [p for at, p in periods.items() if start < at <= end])
             for start, end in spans

@@ -42,11 +42,13 @@ class Profile:
 
 
 @contextmanager
-def recording(folder: Path) -> Iterator[None]:
+def recording(folder: Path, stacks: bool) -> Iterator[None]:
     events = {
         "stacks": ["-e", f"cpu-clock/freq={SAMPLES_PER_S}/", "-g", "--kernel-callchains"],
         "syncs": ["-e", "syscalls:sys_enter_fdatasync,syscalls:sys_exit_fdatasync"],
     }
+    if not stacks:
+        del events["stacks"]
     common = ["perf", "record", "--all-cpus", "--quiet", "--no-buildid", "--clockid", "monotonic"]
     recorders = [
         subprocess.Popen([*common, *words, "-o", folder / name]) for name, words in events.items()
@@ -60,6 +62,8 @@ def recording(folder: Path) -> Iterator[None]:
 
 
 def script(file: Path, fields: str) -> str:
+    if not file.exists():
+        return ""
     return subprocess.check_output(["perf", "script", "-i", file, "-F", fields], text=True)
 
 

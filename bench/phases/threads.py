@@ -16,6 +16,7 @@ from phases.drill import Process
 PERIOD_S = 0.1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 WRITE_BYTES = 11
+DISCARD_MS = 17
 REQUEST_THREADS = ("loop", "io", "apply", "log")
 KINDS = {
     r"(gateway|pricing|ledger|store|load)-[-\d]+": "loop",
@@ -39,6 +40,7 @@ class Counts:
 
     at: float
     device_bytes: int
+    discard_ms: int
     running: Counter[Thread]
     queued: Counter[Thread]
     written_bytes: Counter[Thread]
@@ -51,6 +53,7 @@ class Use:
     """Shares of a span of time, by thread and by core."""
 
     device_bytes_per_s: float
+    discarding: float
     running: dict[Thread, float]
     queued: dict[Thread, float]
     written_bytes_per_s: dict[Thread, float]
@@ -82,11 +85,11 @@ class Sampler:
         self.worker.join()
 
     def run(self) -> None:
-        counts = Counts(0, 0, Counter(), Counter(), Counter(), Counter(), Counter())
+        counts = Counts(0, 0, 0, Counter(), Counter(), Counter(), Counter(), Counter())
         while not self.done.wait(PERIOD_S - time.time() % PERIOD_S):
             # A thread that has ended keeps its last counts.
             kept = counts.running.copy(), counts.queued.copy(), counts.written_bytes.copy()
-            counts = Counts(time.time(), device_bytes(), *kept, Counter(), Counter())
+            counts = Counts(time.time(), device_bytes(), discard_ms(), *kept, Counter(), Counter())
             for pid in self.processes:
                 for tid in os.listdir(f"/proc/{pid}/task"):
                     with suppress(OSError):
@@ -119,6 +122,7 @@ class Sampler:
         nanos, ticks = seconds * 1e9, seconds * TICKS_PER_S
         return Use(
             (last.device_bytes - first.device_bytes) / seconds,
+            (last.discard_ms - first.discard_ms) / 1e3 / seconds,
             {t: (n - first.running[t]) / nanos for t, n in last.running.items()},
             {t: (n - first.queued[t]) / nanos for t, n in last.queued.items()},
             {t: (n - first.written_bytes[t]) / seconds for t, n in last.written_bytes.items()},
@@ -131,6 +135,11 @@ def device_bytes() -> int:
     """All that has been written to disks. A thread is charged more: each folio that it dirties."""
     counters = dict(map(str.split, Path("/proc/vmstat").read_text().splitlines()))
     return int(counters["pgpgout"]) * 1024
+
+
+def discard_ms() -> int:
+    disks = Path("/proc/diskstats").read_text().splitlines()
+    return max(int(disk.split()[DISCARD_MS]) for disk in disks)
 
 
 def read(path: str) -> str:

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -36,6 +37,7 @@ final class Upkeep implements AutoCloseable {
                 BackgroundThreads.confineCaller(Tier.STORE);
                 work.run();
             }));
+    private final AtomicInteger writing = new AtomicInteger();
     private final Path folder;
     private final HistoryWriter writer;
     private final ChangeQueue changes;
@@ -113,13 +115,27 @@ final class Upkeep implements AutoCloseable {
 
     private void merge(RunMerge merge) {
         start(() -> writer.runs().abandon(merge), () -> {
-            merge.write(() -> closing);
+            write(merge);
             return () -> {
                 Indexes replaced = writer.runs().finish(merge);
                 publish.run();
                 replaced.release();
             };
         });
+    }
+
+    /** It rests only while it is alone, so no other merge waits the longer for its turn. */
+    private void write(RunMerge merge) throws IOException {
+        MergeRests rests = new MergeRests(() -> writing.get() >= MERGES, System::nanoTime, LockSupport::parkNanos);
+        writing.incrementAndGet();
+        try {
+            merge.write(() -> {
+                rests.restIfDue();
+                return closing;
+            });
+        } finally {
+            writing.decrementAndGet();
+        }
     }
 
     private void tidy(int id, Contents contents) {

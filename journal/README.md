@@ -222,6 +222,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The tables of 0.4.0](tables-0.4.0.md): every shipped scenario, the rival policies and the fault matrix.
 - [The final runs of 0.5.0](final-runs-0.5.0.md): capacity and cost beside 5835c905, and why the goals were missed.
 - [Where the time goes](where-the-time-goes.md): checkouts on 32 cores, by phase and thread, and what makes the tail.
+- [Slow spells near capacity](slow-spells.md): the disk, merges and collections, and ways of sharing the cores that lost.
 - [Outside checks of 0.5.1](outside-checks-0.5.1.md): records under faults, an upgrade and restores, held against the promises.
 - [Outside checks of 0.5.2](outside-checks-0.5.2.md): an upgrade to format 7, the marketplace at its limits, and a wrong replay of a refund.
 - [Outside checks of the flat store](outside-checks-flat-store.md): an upgrade, kills with a small cache, growth and restores.

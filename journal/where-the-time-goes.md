@@ -174,4 +174,4 @@ At 360,000 index merges took 3.6, and syncs stalled. On another machine, without
 
 That is 0.91 times, with a tenth less CPU. **So the tail now sets the capacity, and not the sum of CPU:** the nodes used 15 of their 24 cores, and no thread was over 62% busy.
 In the last run, 373,000 a second were all good at a p99 of 72 ms. The p99 then stayed between 65 and 110 ms while the search fell to 141,000, and was 15 ms in the next trial. The first run did the same.
-Something that lasts for most of a minute slows the slowest requests at any rate. We did not look for it; merges and the disk are the first suspects.
+Something that lasts for most of a minute slows the slowest requests at any rate. [It is the disk and the merges](slow-spells.md).

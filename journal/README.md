@@ -196,6 +196,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Rivals](rivals.md): making them as good as we could.
 - [The outside audit](outside-audit.md): a check that has not read the code.
 - [Eased tests and allowances](eased-tests.md)
+- [Steady and shorter checks](steady-checks.md): a search for tests that fail by chance, and the time of a full run.
 
 ## The code
 - [Layers of packages, and one table of operations](layers-and-operations.md): the cycles, and what an endpoint touches.

@@ -10,7 +10,7 @@ A model-run review of 9305d1e7 listed the tests that had been eased after they f
 | The simulation left out seed 963's fault | The bug is fixed. `Machine.diskSound` was narrowed for a late founder, and is [as it first was](bugs/store-restarted-rebuild-counts-as-log.md#a-founder-that-came-late) again. |
 | `StockTest`: buyers of reserved units waited 1 s in all | The old form takes 1,768 ms. It summed one wait at each of two ledgers, and a buyer must now [outwait a reservation of 500 ms](bugs/shop-slow-wait-times-out-the-crowd.md), so both cannot hold. `thoseWhoMeetOneLedgerWaitUnderASecondInAll` has the old limit for one ledger. |
 | `BlockedDiskTest` sent its flood 64 at a time | It floods at once again, but with elections held off: 8 runs of 8 pass on busy cores. With elections, as it first was, 12 of 12 fail. That is [an expected failure](bugs/store-flood-costs-an-election.md). |
-| `AbortedDrillTest` accepts a broken promise when descriptors are short | **Open:** it still accepts either verdict. `amplification` was at most 1.07 in six such drills, but eleven more on busy cores reached 1.171, and 1.217 in one of the two that the generator's lag voided. `recovery` is [an open bug](bugs/load-few-descriptors-keep-goodput-down.md) with a script. The drill runs for 32 s, not 19, which was too short for a verdict on it in one run of three. The first form required a void run, which the generator no longer has. |
+| `AbortedDrillTest` accepts a broken promise when descriptors are short | It now [demands the bound](steady-checks.md). **Open:** it accepts either result for `recovery`. Earlier, `amplification` was at most 1.07 in six such drills, but eleven more on busy cores reached 1.171, and 1.217 in one of the two that the generator's lag voided. `recovery` is [an open bug](bugs/load-few-descriptors-keep-goodput-down.md) with a script. The drill runs for 32 s, not 19, which was too short for a verdict on it in one run of three. The first form required a void run, which the generator no longer has. |
 | Raft's judge forgets some votes | Kept. Without that, 2 of 2,000 seeds with two lost disks (126 and 1956) fail with "two votes in one term". With it all pass, so no term has two leaders and no write is lost. The old rule was wrong there: the voter and its candidate have both lost the vote, and the candidate can no longer count it. With one lost disk nothing is forgotten. |
 | `RotationTest`'s woken spare | Restored: a request with the retired key is begun while the spare is still frozen, and must not get 200. No answer passes too. Passed 3 runs of 3. It was not tried against a planted bug. |
 | `FetchTest`'s second read | Kept. Put back in `ModelTest`, where those reads are now, it passed 20 seeds on quiet cores and failed 3 of 36 on busy ones. Each time the state's files had changed between the two reads, and nothing promises that a new table is cached. `onceFetchedARequestNeedsNoFile` has the strict form where nothing is being written. |

@@ -404,6 +404,7 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A request seemed newer than it was](turn-without-a-poll.md)
 - [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
 - [Young traffic gets no ceiling](ceiling-misses-young-traffic.md)
+- [A woken gateway started no ceiling](woken-gateway-starts-no-ceiling.md)
 - [A dip of the traffic held back the surge after it](dip-starts-ceiling.md)
 - [Two `traceparent` lines got 400](gateway-two-traceparents-refused.md)
 - [An invalid `traceparent` was continued](gateway-invalid-traceparent-continued.md)

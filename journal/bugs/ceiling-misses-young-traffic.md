@@ -1,6 +1,6 @@
 # Young traffic gets no ceiling
 
-**How it showed.** In the scenario of `AbortedDrillTest`, a gateway freezes 8 s after stock callers begin to come. Two of four runs reached 2.3 to 2.5x. With 8 s more of warm-up, one reached 1.116. That test accepts a broken verdict.
+**How it showed.** In the scenario of `AbortedDrillTest`, a gateway freezes 8 s after stock callers begin to come. Two of four runs reached 2.3 to 2.5x. With 8 s more of warm-up, one reached 1.116. That test then accepted a broken verdict. [Another cause](woken-gateway-starts-no-ceiling.md) was found later.
 
 **Cause.** A ceiling needs a steady rate. `Baseline` takes the lowest of its last five values for that, and they begin as 0.
 In simulation, with a climb to 2,000 a second that took 1 to 6 s, a surge passed whole after a freeze at 6 s or sooner. From 7 s on it stayed under 1.1x.

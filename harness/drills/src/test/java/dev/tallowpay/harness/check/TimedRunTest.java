@@ -140,7 +140,7 @@ class TimedRunTest {
     }
 
     private void fund(double atS, int attempts, double tookS) {
-        Attempt.Builder late = Planted.answer(409, Said.NOT_APPLIED).setTookUs((int) RunRecord.micros(tookS));
+        Attempt.Builder late = Planted.answer(409, Said.NOT_APPLIED).setTookUs(RunRecord.micros(tookS));
         if (attempts == 1) {
             run.request(Kind.FUND, atS, PRICE, late);
         } else {

@@ -15,6 +15,8 @@ import dev.tallowpay.rpc.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +39,15 @@ class QueuedStepsTest {
     @ValueSource(ints = {14, SECONDS})
     void fundingsPayForAllThreeCalls(int hangsAtS) {
         assertThat(worstWindow(FUNDING, 3, hangsAtS)).isBetween(1.1, 1.2);
+    }
+
+    /** Only pricing knows that a product is limited, and no answer tells the gateway. */
+    @Tag("known-issue")
+    @Test
+    void checkoutsOfALimitedProductStillPayForOnlyOneOfTwo() {
+        assertThat(worstWindow(CHECKOUT, 2, SECONDS))
+                .as("this known issue seems cured")
+                .isGreaterThan(1.2);
     }
 
     private double worstWindow(Request request, int steps, int untilS) {

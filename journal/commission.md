@@ -72,4 +72,16 @@ Once plain checkouts and their credits were [logged as records](logged-records.m
 | Seals, flushes, merges and the collector | 2,260 to 2,370 | 3,230 to 3,690 |
 
 That is 2.5 to 3.7 µs more on each replica, or 8 to 12 µs for a group. **The goal was a tenth more, and the store misses it by far:** its state machine takes 50 to 75% more.
-In a profile of searching and applying, 14% is parsing entries again, 9% the search for the sum, which misses the cache, and 4% the format's check of notices that are not packed. Not tried: packing the fee and the operator beside a sale, and fetching the sums together with the accounts.
+In a profile of searching and applying, 14% is parsing entries again, 9% the search for the sum, which misses the cache, and 4% the format's check of notices that are not packed.
+
+Two changes followed, with no new format. A sum is now found through an array of hints, by the hash that its merchant's record already has, and is prefetched with the accounts. And a record's terms are read without checking its lines again, and only once by a leader.
+One run each, on shared cores and under a profiler; the last two of its four reports:
+
+| | Plain | With an offer, before | After |
+|---|--:|--:|--:|
+| The leader's search | 1,850; 1,840 | 2,470; 2,360 | 2,150; 2,180 |
+| Applying checkouts | 1,620; 1,510 | 2,280; 2,260 | 2,050; 2,120 |
+| Applying credits, and sweeping | 550; 510 | 1,550; 1,520 | 1,270; 1,370 |
+
+For a group, that gap went from 5.7 µs to 4.3. By the profile, the hints took a sum from 670 ns to 330, and the terms saved a replica 70 ns and a leader about 250 more. Seals and flushes differed by less than their noise in these runs.
+Most of what is left is that a sale with terms is not packed: each replica parses its notice (190 ns), and checks its fields against the format (220). Packing it needs a new format. The check stays, since it stops an old replica that would otherwise read a notice differently from its leader.

@@ -66,7 +66,7 @@ Fewer calls were sent than the requests stood for, and yet the window from 128.1
 | **Hand on any call of a burst while it is unsent** | Chosen: `FundingBursts`. |
 
 A burst is a step with more fundings than the second before it. Only those count whose first attempt is answered within a second. The base is moved and never grows, so an earlier window loses what a later one gains, and a run without such a burst is judged exactly as before.
-A second reader found it sound, and **not as strict as the promise's words,** which count a call with its request. So both ratios are given below.
+A model-run review found it sound, and **not as strict as the promise's words,** which count a call with its request. So both ratios are given below.
 What it no longer sees is a burst that a fault holds up for under a second. `TimedRunTest` has one call too many, a slow burst, a resent one, and a short stall, and each still breaks the bound.
 
 ### A funding that had waited paid for one call

@@ -1,4 +1,5 @@
-"""Puts one step's measurements side by side for each period, to show what comes with a slow spell."""
+"""Puts one step's measurements side by side for each period, to show what comes with a slow spell.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator

@@ -1,8 +1,8 @@
-"""Puts one step's measurements side by side for each period, to show what comes with a slow spell.
-"""
+"""Puts one step's measurements side by side for each period, to show what comes with a spell."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
+from heapq import nlargest
 from statistics import fmean
 
 from phases.drill import GENERATOR, PERIOD_S, Step
@@ -33,8 +33,8 @@ def figures(table: Table) -> Iterator[tuple[str, float]]:
     yield "stolen, tenths", 10 * sum(use.stolen.values())
 
 
-def background(table: Table) -> Counter[str]:
-    tenths = Counter[str]()
+def background(table: Table) -> dict[str, float]:
+    tenths: dict[str, float] = defaultdict(float)
     for thread, cores in table.use.running.items():
         if thread.kind not in REQUEST_THREADS and table.role(thread.pid) != GENERATOR:
             tenths[thread.kind] += 10 * cores
@@ -49,10 +49,8 @@ def describe(step: Step, record: Record) -> Iterator[str]:
         for name, figure in figures(table):
             rows[name].append(figure)
     work = [background(table) for table in tables]
-    peaks = Counter[str]()
-    for tenths in work:
-        peaks |= tenths
-    for kind, _ in peaks.most_common(BACKGROUND_KINDS):
+    kinds = {kind for tenths in work for kind in tenths}
+    for kind in nlargest(BACKGROUND_KINDS, kinds, key=lambda kind: max(t[kind] for t in work)):
         rows[f"{kind}, tenths"] = [tenths[kind] for tenths in work]
     yield from Table(step, record).cpu()
     for name, row in rows.items():

@@ -1,6 +1,6 @@
 # What Tallowpay promises
 
-A checklist for outside tests of 0.5.0, compiled by a model from the project's requirements and from the manuals of commits 9305d1e7 and f10eb4fd.
+A checklist for outside tests, compiled by a model from the project's requirements and from the manuals of 0.5.0 (commits 9305d1e7 and f10eb4fd) to 0.6.0.
 It says what is owed, not what holds: a promise stays here when it is broken. [Known issues](../docs/known-issues.md) has the breaks, and each page has its limits.
 "Earlier" marks what only 9305d1e7's version of the page says.
 
@@ -38,6 +38,9 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - M14 A payout needs the balance, and shows among its operator's events. [api]
 - M15 No event after a page is dated before its `complete_through`, which trails by a second or two when all is well. [api]
 - M16 `wait_ms` holds an empty page until an event or the time comes. A gateway holds 10,000, and 1,000 for one caller. [api]
+- M17 A refund's 201 means that it can be spent. `credit_lost` is said only of a credit that went with lost history. [api]
+- M18 `"clear_cart": "bought"` takes out only the units that are bought. Any caller can read a price, and whether the product is sold out. [api]
+- M19 An events cursor gets 400 once its event is lost. [api]
 
 ## Stock and holds
 
@@ -49,6 +52,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - K6 Held money cannot be spent or refunded. Exactly one capture, void or expiry ends the hold, and the shopper gets the rest. [api]
 - K7 A hold that is due cannot be captured, even before a tick. An open one is captured or voided without the archive, and is not due until five minutes after an outage of the archive last turned its merchant away. [storage-format], [archive]
 - K8 A group's time never goes back, and follows its voters' median if the leader's clock is off. No promise of money or stock depends on it. Hosts' clocks need not agree. [storage-format], [deployment]
+- K9 After a cold start that has waited for the archive, holds that were not due when the replicas started last five more minutes. [archive]
 
 ## Offers and card orders
 
@@ -60,6 +64,17 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - F6 Neither an offer nor its checkout waits on the operator's shard, and an offer's age does not make its checkout a stale request. [api]
 - F7 A card order takes its units and moves none of its shopper's money. It is funded once or expires with its offer, never both, and its refunds go to its funder. [api]
 - F8 While an older release runs, offers get 503, and `apply` refuses `offers: required`. No term is ever dropped. [api]
+- F9 After `accept-loss`, a lost card order returns unfunded, and one whose funding was lost expires unless it is funded again. The books take the difference in fees. [disasters]
+
+## The feed
+
+- E1 Every merchant's order event comes at least once, with its lines, under an `id` that never changes. Repeats follow only a restore, lost history or a group's removal. [feed]
+- E2 A merchant's events come in order, and in one part. A cursor serves any part within its own. [feed]
+- E3 When `more` is false, the reader has all that had reached the merchants when it asked. [feed]
+- E4 A cursor lasts at any gateway, and through restarts, moves, archiving, upgrades and restores. It has at most 6,000 characters. [feed]
+- E5 It gets 400 once an event before it is lost, and never skips one, whatever the clocks say. [feed]
+- E6 While a shard is down the others' events come, and a reader who keeps up needs no archive. Only operators may read. [feed]
+- E7 `since` leaves out what had reached the merchants by then. Orders from before format 7 are in the feed. [feed]
 
 ## Store
 
@@ -97,6 +112,8 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - O13 A busy machine keeps rehearsed standbys for dead nodes. Rehearsals know nothing of the real cluster, and `down` ends them. [standbys]
 - O14 A healthy cluster with room loses no request that is truly dated. A cut of only some dated callers keeps the bound. A false date never affects money. [overload-control]
 - O15 Polls or an import that stop put no ceiling on other flows. [overload-control]
+- O16 Callers and leaders leave a slow, frozen or dead machine in about 2 s, and return. `/fitz` fails meanwhile. At most a third of the gateways are left. [sick-machines]
+- O17 `limits` holds a caller to its rate over all gateways, with 429 and a hint. [operations]
 
 ## HTTP API
 
@@ -122,6 +139,8 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - I8 Nodes use loopback or else TLS, links prove `link.key`, and files are private. The link key alone gives no token key. [deployment]
 - I9 No node starts with an expired or mismatched certificate, and warnings come 14 days ahead. Renewed files are in use within 5 s. [deployment], [operations]
 - I10 Old tokens work until `--retire`. Then the store refuses them through any gateway. Earlier, a gateway with another key exits with 2. [operations], [deployment]
+- I11 Within 2 s of a revocation's 201, the subject's earlier tokens get 401, and later ones work. It survives restarts, moves and restores. [sign-in]
+- I12 A token whose `scope` is `read` gets 403 for every write, close and offer. [api]
 
 ## Java client
 
@@ -160,6 +179,8 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - P12 Checkouts and restarts go on without the control group. `recover` keeps the remaining hosts' data. [architecture], [changing-shape]
 - P13 `host` writes only to its volume, restarts processes in about 5 s, fills an empty folder from its peers, and never founds a cluster. `restart: true` restarts nodes within 30 s. [containers], [deployment]
 - P14 Spans hold no subject, key or amount. A gateway traces at most 100 attempts a second, and none waits for the collector. [tracing]
+- P15 `stop` takes a serving shard's majority only with `--force`, and `status --check` exits with 1 unless the cluster serves. [operations]
+- P16 A drained host loses its callers and leaders, and brings no alert or repair. `top` names the busiest and the most refused callers. A total outage pages within 45 s. [operations]
 
 ## Backup and upgrade
 
@@ -172,6 +193,8 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - R7 Data and backups of formats 1 to 3 open with every answer unchanged, and stay until their conversion is durable. Earlier, 0.4.0 upgraded node by node. [converting], [CHANGELOG]
 - R8 The archive alone restores any time within `keep_days`, but for the last seconds: every write dated up to the cut, and none later. A wrong or missing object is an error, and so is a listing that cannot be finished. Throttling or a broken download is ridden out. The leader finds one that the latest time needs, and sends a base that does without it. The lag outlasts elections and restarts, and an election in an outage of the archive costs no cuts. [continuous-backup]
 - R9 Later upgrades go host by host, and can be taken back until the last node. [operations]
+- R10 With the kit, callers keep their trust and tokens when every machine is lost. [disasters]
+- R11 A cluster of bc56b39e upgrades under load. Its backups and archives restore, and programs that follow its manual compile and run. [CHANGELOG]
 
 ## Harness
 
@@ -197,6 +220,8 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 [continuous-backup]: ../docs/continuous-backup.md
 [converting]: ../docs/converting.md
 [deployment]: ../docs/deployment.md
+[disasters]: ../docs/disasters.md
+[feed]: ../docs/feed.md
 [first-checkout]: ../docs/first-checkout.md
 [growth]: ../docs/growth.md
 [history]: ../docs/history.md
@@ -209,6 +234,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 [overload-reference]: ../docs/overload-reference.md
 [promises]: ../docs/promises.md
 [scenarios]: ../docs/scenarios.md
+[sick-machines]: ../docs/sick-machines.md
 [sign-in]: ../docs/sign-in.md
 [standbys]: ../docs/standbys.md
 [storage-format]: ../docs/storage-format.md

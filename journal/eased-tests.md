@@ -92,7 +92,7 @@ This is a model-run second reading of the changes since b8cabaf6, by a model tha
 | `ShopLimitsTest` waits for a cut's checkpoints (74259c41) | Stricter. The entry is still applied before the wait, and a checkpoint that fails now fails the test. |
 | `SpareSegmentTest` accepts old records after the last frame | Only with frames of version 2. The old case stays, and a torn frame over old records is new. |
 | The checker counts three calls to the store for a funding, and allows `offer_expired` from 0.5 s before its time | Both concern only new requests. |
-| The mock card processor of `marketplace` [no longer answers all at once](offers.md#the-drill), after 1.90x at the store, and the rates were cut | **Eased, and the burst is back as a test in simulation.** In `CardOrdersTest`, 300 fundings at once make exactly 900 live calls, and under 1,080 with settlement. So the likely cause is the checker, which dates all three calls at their request. **Open:** the checker still does, the 1.90x was not traced, and the whole scenario has not passed. One of its windows had 1.207x. A funding whose order has not settled makes up to three more writes, which no test counts. |
+| The mock card processor of `marketplace` no longer answered all at once, after 1.90x at the store, and the rates were cut | **Eased, and [restored in 0.6.0](#tests-that-changed-in-060).** In `CardOrdersTest`, 300 fundings at once make exactly 900 live calls. The checker dated all three calls at their request. |
 | 72 scripts of fixed bugs are deleted | As [the rule](../harness/finds/README.md) allows: each named a test in CI. Nobody ran those tests against the old bugs again, and real nginx and HAProxy are now used less. |
 | Feed readers who catch up raise the checkouts' p99 from 30 ms to 80 | A limit, with no test. They shared full cores with the nodes, no checkout was lost, and an operator can be given a limit. The cause was not traced. |
 
@@ -110,6 +110,22 @@ The first judge allowed a 400 only to a reader who had lost an event. [No cursor
 
 The workload is harder: copies within a millisecond, short losses, moves that are made again, and a giver that goes back alone. So seed 7 is another run, and no longer a test of its own.
 The planted bug "a cursor is not checked" now drops the witness and its stamp. Dropping the last reading's stamp could also show as a skipped sale.
+
+## Tests that changed in 0.6.0
+
+This is a model-run second reading of the changes since f0f05ff1, by a model that wrote none of them. It judged from the diffs, and ran only `CheckoutCostTest`. Those not listed follow a renamed class, or only add cases.
+
+| Change | Verdict |
+|---|---|
+| `ArchivedSlotsTest` counts calls atomically | As strict. Every call is still failed once. |
+| `AbortedDrillTest` with few descriptors | Stricter: the bound must hold, which found a bug, and the exit code must match the findings. It now accepts one cause of a void run, which concerns only `recovery`. That could go either way before, and still can. |
+| `FeedJudge`, above | The table is true. Stricter on skips, repeats and who may be refused. **Eased by the tie:** such a cursor has seen lost history, so the contract allows its 400, and the manual says so. |
+| The checker moves the base of a burst of fundings along with its calls | **Eased, for a measure that was wrong.** The base is only moved, by a second at most, and one call more for each funding still fails. But the contract dates it at the request, and the rule was widened once after a failed run. [Four runs](offers.md#the-drill) have 1.52 to 2.54x by the old rule, and under 1.2x by the new. The manual states the exception. |
+| The drill `marketplace` has its first workload again | Stricter: the processor answers all at once, with 2.5 times the rates and four groups. Its 1.207x was the product's fault, and is fixed. **Open:** no fresh run of the whole scenario has passed. |
+| `ClientLibraryTest` and `OpenApiTest` read the feed again after 503 or 504 | As strict on the pages, and **eased on getting one.** A page that takes the ledger over a second is refused with no ticket, whatever its deadline. Only a busy machine has shown that. |
+| `KeptOutTest` expects a wait without end | Stricter: every open hold is kept. `ArchivedHoldsTest` shows that they still expire. |
+| `BlockedDiskTest` names the bound of a small heap; `OverdueTest` shares its helper | As strict, with the same numbers. |
+| `CheckoutCostTest`, unchanged | Its limits hold something. Without the optimising compiler it counts 2,505 of 2,700 bytes to search, 1,910 of 2,200 to apply, 235 of 240 of commands, 77 of 92 of parcels and 255 of 305 on disk. With it, the first two are 2,068 and 1,732, so a growth of a quarter can pass. The slack is 2 to 20%, and not always the fifth that its comment gives. |
 
 ## Where the documents disagreed
 

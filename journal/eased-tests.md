@@ -120,7 +120,7 @@ This is a model-run second reading of the changes since f0f05ff1, by a model tha
 | `ArchivedSlotsTest` counts calls atomically | As strict. Every call is still failed once. |
 | `AbortedDrillTest` with few descriptors | Stricter: the bound must hold, which found a bug, and the exit code must match the findings. It now accepts one cause of a void run, which concerns only `recovery`. That could go either way before, and still can. |
 | `FeedJudge`, above | The table is true. Stricter on skips, repeats and who may be refused. **Eased by the tie:** such a cursor has seen lost history, so the contract allows its 400, and the manual says so. |
-| The checker moves the base of a burst of fundings along with its calls | **Eased, for a measure that was wrong.** The base is only moved, by a second at most, and one call more for each funding still fails. But the contract dates it at the request, and the rule was widened once after a failed run. [Four runs](offers.md#the-drill) have 1.52 to 2.54x by the old rule, and under 1.2x by the new. The manual states the exception. |
+| The checker moves the base of a burst of fundings along with its calls | **Eased, for a measure that was wrong.** The base is only moved, by a second at most, and one call more for each funding still fails. But the contract dates it at the request, and the rule was widened once after a failed run. [Four runs](offers.md#the-drill) have 1.52 to 2.54x by the old rule, and under 1.2x by the new. **So it was undone,** and is in [experiments](../experiments/funding-bursts). The drill keeps its hard workload, and fails. |
 | The drill `marketplace` has its first workload again | Stricter: the processor answers all at once, with 2.5 times the rates and four groups. Its 1.207x was the product's fault, and is fixed. **Open:** no fresh run of the whole scenario has passed. |
 | `ClientLibraryTest` and `OpenApiTest` read the feed again after 503 or 504 | As strict on the pages, and **eased on getting one.** A page that takes the ledger over a second is refused with no ticket, whatever its deadline. Only a busy machine has shown that. |
 | `KeptOutTest` expects a wait without end | Stricter: every open hold is kept. `ArchivedHoldsTest` shows that they still expire. |

@@ -63,11 +63,11 @@ Fewer calls were sent than the requests stood for, and yet the window from 128.1
 | Date the later calls at the funding's answer | Windows that end inside the burst then fail in its place. |
 | Count a call's base in every window that its request touches | Looser for all traffic, since a call is allowed for twice. |
 | Hand a funding's second and third call on to the next step while they are unsent, for 0.5 s | The first try, and a wrong guess at the cause. In the next run the first calls crossed the step too, and the ledger had 1.40. It would also have excused steady fundings that a short stall lets go at once. |
-| **Hand on any call of a burst while it is unsent** | Chosen: `FundingBursts`. |
+| **Hand on any call of a burst while it is unsent** | Built, and [taken out again](../experiments/funding-bursts). |
 
 A burst is a step with more fundings than the second before it. Only those count whose first attempt is answered within a second. The base is moved and never grows, so an earlier window loses what a later one gains, and a run without such a burst is judged exactly as before.
-A model-run review found it sound, and **not as strict as the promise's words,** which count a call with its request. So both ratios are given below.
-What it no longer sees is a burst that a fault holds up for under a second. `TimedRunTest` has one call too many, a slow burst, a resent one, and a short stall, and each still breaks the bound.
+A model-run review found it sound, and **not as strict as the promise's words,** which count a call with its request. So the checker keeps the old rule, the drill fails by it, and the manual states that as a limit. Both ratios are given below.
+What the new rule did not see is a burst that a fault holds up for under a second. One call too many, a slow burst, a resent one and a short stall each still broke its bound.
 
 ### A funding that had waited paid for one call
 

@@ -40,8 +40,7 @@ final class Amplification {
         rawGateway = new Ratios(timeline.of(Count.ATTEMPTS), timeline.of(Count.ORGANIC), 0);
         tiers.put(Tier.GATEWAY, new Ratios(timeline.of(Count.OUR_ATTEMPTS), timeline.of(Count.OUR_ORGANIC), warmSteps));
         for (Tier tier : List.of(Tier.PRICING, Tier.LEDGER, Tier.STORE)) {
-            Steps sent = Steps.ofBuckets(work.liveCallsTo(tier));
-            tiers.put(tier, new Ratios(sent, timeline.baseOf(tier, sent), 0));
+            tiers.put(tier, new Ratios(Steps.ofBuckets(work.liveCallsTo(tier)), timeline.organicCalls(tier), 0));
         }
         // Every good answer took a call to pricing. Far fewer calls than that means that nodes' records are missing.
         long good = timeline.of(Count.GOOD).total();

@@ -45,7 +45,6 @@ final class Timeline {
     private final long[][] counts;
     private final long[][] countsAsPlanned;
     private final long[][] organicCalls;
-    private final FundingBursts bursts;
     private final Latencies[] good;
     private final Latencies[] waits;
 
@@ -55,7 +54,6 @@ final class Timeline {
         countsAsPlanned = new long[Count.values().length][steps];
         counts = new long[Count.values().length][steps];
         organicCalls = new long[TIERS.length][steps];
-        bursts = new FundingBursts(steps);
         good = new Latencies[Math.ceilDiv(steps, STEPS_PER_HISTOGRAM)];
 
         Arrays.setAll(good, _ -> new Latencies());
@@ -85,7 +83,6 @@ final class Timeline {
                 organicCalls[tier.ordinal()][issued.step()] += story.callsTo(tier);
             }
         }
-        bursts.add(story);
         for (Attempt attempt : story.request.getAttemptsList()) {
             add(story, attempt, goodAnswer != null && goodAnswer.getNumber() == attempt.getNumber());
         }
@@ -118,7 +115,6 @@ final class Timeline {
         addRows(counts, other.counts);
         addRows(countsAsPlanned, other.countsAsPlanned);
         addRows(organicCalls, other.organicCalls);
-        bursts.add(other.bursts);
         for (int i = 0; i < good.length; i++) {
             good[i].add(other.good[i]);
             waits[i].add(other.waits[i]);
@@ -137,11 +133,6 @@ final class Timeline {
     /** The calls that the organic requests would make to a tier without faults. */
     Steps organicCalls(Tier tier) {
         return new Steps(organicCalls[tier.ordinal()]);
-    }
-
-    /** The same as a base for the calls that were sent. */
-    Steps baseOf(Tier tier, Steps sent) {
-        return bursts.redate(tier, organicCalls(tier), sent);
     }
 
     /** Of the good answers that arrived in these steps, widened to half seconds. */

@@ -102,58 +102,6 @@ class TimedRunTest {
         assertThat(report.amplification()).containsEntry("store", 1.0);
     }
 
-    /** They come at one moment, and all their calls leave 0.15 s later. */
-    @ParameterizedTest
-    @CsvSource({
-        "their own calls, 3, 1, 0.25, 1.0, 1.0",
-        "one call more each, 4, 1, 0.25, 1.235, 1.0",
-        "held up, 3, 1, 1.05, 2.2, 1.4",
-        "sent again, 3, 2, 0.25, 2.2, 1.4"
-    })
-    void aBurstOfFundingsMayMakeOnlyItsOwnCalls(
-            String what, int callsOfStore, int attempts, double tookS, double store, double ledger) throws IOException {
-        Report report = play(20, outageUntil(9).andThen(atS -> {
-            for (int i = 0; i < 400 && atS == 15; i++) {
-                fund(atS, attempts, tookS);
-            }
-            for (int i = 0; i < 400 && atS == 15.15; i++) {
-                startCallsOfFunding(callsOfStore);
-            }
-        }));
-
-        assertThat(report.amplification().get("store")).as(what).isCloseTo(store, within(0.001));
-        assertThat(report.amplification().get("ledger")).as(what).isCloseTo(ledger, within(0.001));
-    }
-
-    @Test
-    void steadyFundingsThatAShortStallLetsGoAtOnceBreakTheBound() throws IOException {
-        Report report = play(20, atS -> {
-            boolean stalled = atS >= 15 && atS < 15.5;
-            serve(atS);
-            fund(atS, 1, stalled ? 15.6 - atS : 0.001);
-            for (int i = 0; i < (stalled ? 0 : atS == 15.5 ? 1 + PER_S / 2 : 1); i++) {
-                startCallsOfFunding(3);
-            }
-        });
-
-        assertThat(report.amplification()).containsEntry("store", 1.375).containsEntry("ledger", 1.25);
-    }
-
-    private void fund(double atS, int attempts, double tookS) {
-        Attempt.Builder late = Planted.answer(409, Said.NOT_APPLIED).setTookUs(RunRecord.micros(tookS));
-        if (attempts == 1) {
-            run.request(Kind.FUND, atS, PRICE, late);
-        } else {
-            run.request(Kind.FUND, atS, PRICE, refused(), late.setPlannedUs(10_000));
-        }
-    }
-
-    private void startCallsOfFunding(int ofStore) {
-        start(Work.CALL_PRICING, nowNanos, 0);
-        start(Work.CALL_LEDGER, nowNanos, 0);
-        IntStream.range(0, ofStore).forEach(_ -> start(Work.CALL_STORE, nowNanos, 0));
-    }
-
     @Test
     void aBlipPasses() throws IOException {
         Report report = play(20, outageUntil(9));

@@ -4,6 +4,7 @@ import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 
 import dev.tallowpay.client.Intention;
 import dev.tallowpay.client.Outcome;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.gateway.admission.Day.Sender;
 import dev.tallowpay.gateway.admission.Day.Stamp;
 import dev.tallowpay.gateway.http.Cancellation;
@@ -87,7 +88,8 @@ final class SimulatedDay {
     private static final int PLAIN_RETRIES = 3;
     private static final int DISTINCT_POLLS = 5_000;
     private static final long IMPORTER = 0x9E3779B97F4A7C15L;
-    private static final byte[] DATED_BODY = {1};
+    private static final byte[] DATED_BODY =
+            Request.newBuilder().setCaller("d").build().toByteArray();
     private static final byte[] OTHER_BODY = {};
 
     private final Day day;

@@ -40,6 +40,7 @@ Afterwards it carries the shopper's and the funder's entries, for at most 50 ms,
 ## What a loss does
 
 A funding that its merchant's shard has lost is like a lost capture: the order is unfunded again, and expires unless it is funded again. The funder's first debit stays, and is booked to the losses.
+`RecountTest` has both outcomes: the shopper's copy follows the merchant's, the unit returns or stays sold, and only that debit lacks another side. If the sale was lost too, an order that its funding had ended stays away, and only the shopper has it.
 Bringing it back from the shopper's copy would race the first tick after `accept-loss`, which expires the order. Stopping all expiry until the search has ended would cure both that and the lost capture, and is not built.
 
 ## Checks

@@ -60,6 +60,20 @@ The price is needless 400s near a move or a tie, which [no small cursor can avoi
 
 A witness is known by its digest, which has its time. If a clock is set back, and the same event is posted again in the very same millisecond with the same sequence, it passes for the lost one.
 
+### What the simulation shows
+
+It did not find the skipped sales at first, in 137 short seeds. It now often sells on a move's target just before the copy, makes the move, goes back, and makes it again.
+
+| `FeedSimulation` | Seeds | Skipped sales | Untold losses | 400s | Of those, needless |
+|---|--:|--:|--:|--:|--:|
+| The first rule, 20 steps | 150 | 5 | 3 | | |
+| The first rule, on 116 seeds that both passed | 116 | | | 37 | 20 |
+| The present one, on the same | 116 | 0 | 0 | 74 | 55 |
+| The present one, 20 steps | 1,280 | 0 | 0 | 947 | 615 |
+| The present one, 1,500 steps | 76 | 0 | 0 | 1,174 | 583 |
+
+So needless 400s have nearly tripled in runs that aim their losses at moves and ties. Fourteen of the short seeds made too few events for the last assertion, and their 400s are not counted. It removes no group and gives up no slot.
+
 ### What is left
 
 Two bugs are **open**, and `FeedTest` shows each. Both need a cursor that lies unused through two events.
@@ -72,6 +86,7 @@ Raising the slots' epochs at a loss would let a giver that went back win against
 
 ## What the tests found
 
+- On real processes, a sale that was paid once came under two ids after a loss. A credit's digest has its time of posting, and a hold that is given back is a new entry. The id is also the merchant's cursor, which must tell histories apart, so it stayed, and the manual has the rule that works.
 - `more` was false while another strand had events of the present millisecond: 4 seeds of 24. They came with the next poll.
 - A reader who was far behind got 400 after a loss of newer entries. Its stamp had moved with every page, and now moves only with the witness.
 - A long poll came back empty just before its event could be read.

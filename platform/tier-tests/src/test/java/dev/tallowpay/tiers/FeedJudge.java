@@ -6,7 +6,7 @@ import dev.tallowpay.domain.FeedSlice;
 import dev.tallowpay.tiers.FeedReader.Seen;
 import java.util.Set;
 
-/** What a loss may do to one reader. The two excuses for a needless 400 are under "Limits" in docs/feed.md. */
+/** What a loss may do to one reader. The two excuses for a needless 400 are under "After a loss" in docs/feed.md. */
 final class FeedJudge {
     private static final long NEVER = Long.MIN_VALUE;
 

@@ -199,21 +199,43 @@ final class FeedSimulation implements AutoCloseable {
         world.time.pass(LONGEST_MOVE);
         // A shard's time then stands still, or is ahead of the others'.
         world.shards.forEach(shard -> shard.clockAheadMs += random.nextBoolean() ? -5_000 : 5_000);
-        sellAtHome(random.nextInt(6));
+        sellAtHome(random.nextInt(4));
+        switch (random.nextInt(4)) {
+            case 0 -> {
+                copy();
+                sellAtHome(random.nextInt(3));
+                readAndGoBack();
+            }
+            case 1 -> {
+                Move move = anyMove();
+                world.shards.get(move.target).endMillisecond();
+                MERCHANTS.stream()
+                        .filter(merchant -> world.holderOf(merchant) == move.target)
+                        .findFirst()
+                        .ifPresent(this::sellAtHome);
+                copy();
+                move(move);
+                world.time.pass(LONGEST_MOVE);
+                readAndGoBack();
+            }
+            default -> {
+                copy();
+                sellAtHome(random.nextInt(3));
+            }
+        }
+    }
+
+    private void copy() throws IOException {
         for (Shard shard : world.shards) {
             copies.add(shard.copyTo(folder.resolve("copy-" + numbers++)));
         }
         movesSinceCopies.clear();
         judges.forEach(FeedJudge::copied);
-        sellAtHome(random.nextBoolean() ? 0 : random.nextInt(1, 3));
-        if (random.nextBoolean()) {
-            if (random.nextBoolean()) {
-                move(anyMove());
-                world.time.pass(LONGEST_MOVE);
-            }
-            judges.stream().filter(_ -> random.nextBoolean()).forEach(this::catchUp);
-            goBack();
-        }
+    }
+
+    private void readAndGoBack() throws IOException {
+        judges.stream().filter(_ -> random.nextBoolean()).forEach(this::catchUp);
+        goBack();
     }
 
     /** The shopper is on the merchant's shard, so the event is posted at once. */
@@ -242,7 +264,7 @@ final class FeedSimulation implements AutoCloseable {
             copy.run();
         }
         copies.clear();
-        if (random.nextBoolean()) {
+        if (random.nextInt(4) > 0) {
             world.shards.forEach(shard -> shard.clockAheadMs -= 20_000);
         }
         world.shards.forEach(Shard::elect);

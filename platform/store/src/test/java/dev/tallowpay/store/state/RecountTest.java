@@ -18,6 +18,8 @@ import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.cut.Sales;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Recount;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
@@ -361,6 +363,47 @@ class RecountTest {
 
         assertThat(lostHolds()).isEmpty();
         assertThat(stock()).isEqualTo(4);
+    }
+
+    /** The funder's first debit has no other side, and is what {@code accept-loss} books as lost. */
+    @ParameterizedTest
+    @CsvSource({"false, EXPIRED, 5, 0, -7", "true, PAID, 4, 5, -12"})
+    void bothPartiesAgreeOnAnOrderWhoseFundingWasLost(
+            boolean fundedAgain, OrderStatus.State state, long stock, long merchantHas, long funderHas)
+            throws IOException {
+        setStock(5);
+        offer("card", 0, true);
+        Path copy = copy(merchants);
+        OrderId order = order(SHOPPER, "card");
+        merchants.ask(Build.fund(MERCHANT, FUNDER, "f", order));
+        merchants.settleWith(shoppers);
+        assertThat(shoppers.balance(FUNDER)).isEqualTo(-7);
+        lose(merchants, copy);
+        merchants.ask(recount());
+        assertThat(lostHolds()).isEmpty();
+
+        if (fundedAgain) {
+            merchants.ask(changed(Build.fund(MERCHANT, FUNDER, "f", order), write -> write.setEpoch(++names)));
+        }
+        Request.Builder afterTheOffer = tick().toBuilder().setAfterMs((1L << 46) + 600_000);
+        afterTheOffer.getCommandBuilder().getTickBuilder().setEpoch(++names);
+        merchants.ask(afterTheOffer.build());
+        merchants.settleWith(shoppers);
+
+        assertThat(List.of(stateOf(order, merchants, MERCHANT), stateOf(order, shoppers, SHOPPER)))
+                .containsOnly(state);
+        assertThat(stock()).isEqualTo(stock);
+        assertThat(merchants.balance(MERCHANT)).isEqualTo(merchantHas);
+        assertThat(shoppers.balance(FUNDER)).isEqualTo(funderHas);
+        assertThat(shoppers.balance(SHOPPER)).isZero();
+    }
+
+    private static OrderStatus.State stateOf(OrderId order, Replica shard, String party) {
+        return shard.ask(Build.query(Build.about(party).setOrder(order)))
+                .getFindings()
+                .getOrder()
+                .getStatus()
+                .getState();
     }
 
     @Test

@@ -214,6 +214,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Real faults](real-faults.md): power cuts, destroyed machines and three distant sites.
 - [At scale with 0.5.0](at-scale-0.5.0.md): a midnight sale, 1,000 nodes and 2 million connections.
 - [At scale with 0.5.2](at-scale-0.5.2.md): the same and three sites, and the first pass.
+- [At scale with 0.6.0](at-scale-0.6.0.md): the failed drills again, and at lower rates.
 - [A million](million.md): checkouts a second, and how throughput grows with machines.
 - [Several machines](several-machines.md): the first runs, and real faults.
 - [Scaling](scaling.md): what sets the tail on many machines.

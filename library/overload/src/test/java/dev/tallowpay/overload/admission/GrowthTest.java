@@ -6,9 +6,10 @@ import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Traffic that grows or pauses is refused only as far as a silence demands. Nobody retries. */
+/** Traffic that grows or pauses is refused only as far as a silence demands. Few retry. */
 class GrowthTest {
     private static final Consumer<Caller> ONCE = caller -> caller.returnsMillis = -1;
 
@@ -134,6 +135,31 @@ class GrowthTest {
 
         assertThat(servedIn(13)).isLessThan(2500);
         assertThat(server.served(13_000, 13_400)).isBetween(380, 440);
+    }
+
+    /** Expected to fail: see journal/at-scale-0.6.0.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void shortCeilingsDuringDatedGrowthStillLeaveAStallsSlotsAtTheOldRate() {
+        assertThat(finishedOfAStallAfterGrowthWithGapsOf(0)).isGreaterThan(0.99);
+        assertThat(finishedOfAStallAfterGrowthWithGapsOf(200))
+                .as("this known issue seems cured")
+                .isBetween(0.2, 0.3);
+    }
+
+    /** Traffic grows fivefold at 10 s. From then until the stall at 30 s, it has a gap in every two seconds. */
+    private static double finishedOfAStallAfterGrowthWithGapsOf(int millis) {
+        var server = new Server();
+        Consumer<Caller> dated = caller -> caller.dated = true;
+        server.traffic(1000, 0, 10_000, dated);
+        for (int from = 10_000; from < 30_000; from += 2_000) {
+            server.traffic(5000, from + millis, from + 2_000, dated);
+        }
+        List<Caller> stalled = server.traffic(5000, 30_000, 34_000, dated);
+        server.traffic(5000, 34_000, 64_000, dated);
+        server.stall(30_000, 34_000);
+        server.runUntil(64_000);
+        return (double) stalled.stream().filter(Caller::served).count() / stalled.size();
     }
 
     @Test

@@ -227,6 +227,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Slow spells near capacity](slow-spells.md): the disk, merges and collections, and ways of sharing the cores that lost.
 - [Outside checks of 0.5.1](outside-checks-0.5.1.md): records under faults, an upgrade and restores, held against the promises.
 - [Outside checks of 0.5.2](outside-checks-0.5.2.md): an upgrade to format 7, the marketplace at its limits, and a wrong replay of a refund.
+- [Outside checks of 0.6.0](outside-checks-0.6.0.md): the marketplace and the feed through lost history, restores and wrong clocks, with three finds.
 - [Outside checks of the flat store](outside-checks-flat-store.md): an upgrade, kills with a small cache, growth and restores.
 - [The outside audit of 0.4.0](audit-0.4.0.md): each promise, every run, and the tests that changed.
 - [The cost of the groundwork](cost-of-the-groundwork.md): digests, cold reads and general quorums, against 5835c905.

@@ -52,7 +52,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 - K6 Held money cannot be spent or refunded. Exactly one capture, void or expiry ends the hold, and the shopper gets the rest. [api]
 - K7 A hold that is due cannot be captured, even before a tick. An open one is captured or voided without the archive, and is not due until five minutes after an outage of the archive last turned its merchant away. [storage-format], [archive]
 - K8 A group's time never goes back, and follows its voters' median if the leader's clock is off. No promise of money or stock depends on it. Hosts' clocks need not agree. [storage-format], [deployment]
-- K9 After a cold start that has waited for the archive, holds that were not due when the replicas started last five more minutes. [archive]
+- K9 After a cold start that has waited for the archive, all open holds last five more minutes. [archive]
 
 ## Offers and card orders
 
@@ -68,7 +68,7 @@ These hold while nodes crash, pause, restart or are cut off. [promises], [README
 
 ## The feed
 
-- E1 Every merchant's order event comes at least once, with its lines, under an `id` that never changes. Repeats follow only a restore, lost history or a group's removal. [feed]
+- E1 Every merchant's order event comes at least once, with its lines, under an `id` that never changes. Repeats follow only a restore, lost history or a group's removal. After a loss an order can come under a new `id`. [feed]
 - E2 A merchant's events come in order, and in one part. A cursor serves any part within its own. [feed]
 - E3 When `more` is false, the reader has all that had reached the merchants when it asked. [feed]
 - E4 A cursor lasts at any gateway, and through restarts, moves, archiving, upgrades and restores. It has at most 6,000 characters. [feed]

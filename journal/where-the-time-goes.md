@@ -175,3 +175,19 @@ At 360,000 index merges took 3.6, and syncs stalled. On another machine, without
 That is 0.91 times, with a tenth less CPU. **So the tail now sets the capacity, and not the sum of CPU:** the nodes used 15 of their 24 cores, and no thread was over 62% busy.
 In the last run, 373,000 a second were all good at a p99 of 72 ms. The p99 then stayed between 65 and 110 ms while the search fell to 141,000, and was 15 ms in the next trial. The first run did the same.
 Something that lasts for most of a minute slows the slowest requests at any rate. [It is the disk and the merges](slow-spells.md).
+
+## With paced merges and larger heaps (3013d03d)
+
+The same method.
+
+| Build | Held a second | CPU-µs | Store: apply; loop; seal | Gateway; pricing; ledger | Seconds stolen by the host |
+|---|--:|--:|--:|--:|--:|
+| 5835c905 | 315,095 | 57 | 13.3; 5.2 | 21.2; 5.7; 5.4 | 18 |
+| 3013d03d | 285,766 | 51 | 7.8; 7.7; 5.7 | 13.8; 4.7; 4.9 | 1 |
+| 5835c905 | 315,059 | 57 | 13.7; 5.1 | 21.7; 5.8; 5.6 | 2 |
+| 3013d03d | 289,883 | 51 | 7.6; 7.8; 5.6 | 13.8; 4.8; 4.9 | 26 |
+| 5835c905 | 319,824 | 56 | 13.2; 4.8 | 20.9; 5.6; 5.4 | 1 |
+| 3013d03d | 305,508 | 50 | 7.6; 7.4; 5.3 | 13.6; 4.5; 4.7 | 1 |
+
+That is 0.92 times, so [the two changes](slow-spells.md#decision) gained nothing that this search can see. Each build met one long slow spell, in which the search fell to 131,000 and 99,000.
+At its capacity each has a p99 of about 35 ms, and misses 5% higher.

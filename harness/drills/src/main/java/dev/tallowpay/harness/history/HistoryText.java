@@ -2,6 +2,7 @@ package dev.tallowpay.harness.history;
 
 import dev.tallowpay.harness.history.HistoryWriter.Section;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,11 @@ public final class HistoryText {
         startUs = log.startUs();
     }
 
-    /** Prints a whole part, file by file. */
+    /** Prints a whole part, file by file. One that sent no load has no history. */
     public static void print(Part part, Consumer<String> out) throws IOException {
+        if (!Files.exists(part.loadLog())) {
+            return;
+        }
         HistoryText text = new HistoryText(Json.read(part.loadLog(), LoadLog.class));
         for (Section section : Section.values()) {
             for (Path file : HistoryReader.files(part, section)) {

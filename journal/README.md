@@ -222,6 +222,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The first runs of 0.4.0](results-0.4.0.md): why the matrix got worse. *Superseded by the next entry.*
 - [The final runs of 0.4.0](final-runs-0.4.0.md): the matrix at two loads, capacity, and what to try next.
 - [The tables of 0.4.0](tables-0.4.0.md): every shipped scenario, the rival policies and the fault matrix.
+- [The final runs of 0.6.0](final-runs-0.6.0.md): part of the matrix, other policies, and ordinary days.
 - [The final runs of 0.5.0](final-runs-0.5.0.md): capacity and cost beside 5835c905, and why the goals were missed.
 - [Where the time goes](where-the-time-goes.md): checkouts on 32 cores, by phase and thread, and what makes the tail.
 - [Slow spells near capacity](slow-spells.md): the disk, merges and collections, and ways of sharing the cores that lost.

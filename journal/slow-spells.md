@@ -52,7 +52,7 @@ More nodes served all of 390,000, which six gateways did not, but at about twice
 
 ## Decision
 
-- `compact` has heaps of 2 GiB, which gives young generations of 768 MiB, and of up to 256 MiB in a gateway. A busy node holds that much more memory. No stall was drilled with the gateway's larger generation.
+- `compact` got heaps of 2 GiB, with young generations of 768 MiB, and 256 in a gateway. **That was undone:** capacity did not rise, a busy node held more memory, and no stall had been drilled with it.
 - A merge of runs that has lasted 0.3 s works for a seventh of the time (`MergeRests`), unless a second is under way. So no merge waits the longer for its turn.
 
 Neither was timed by itself as built: the host took about ten cores from the runs that were meant to. Together they [left the capacity as it was](where-the-time-goes.md#with-paced-merges-and-larger-heaps-3013d03d).

@@ -65,7 +65,7 @@ public final class JvmCommand {
      * feeds on itself. After a stall it also copies the newest of those that wait, and G1 then shrinks the generation to
      * keep its pauses short. See journal/waiting-and-the-collector.md.
      */
-    private static final int GATEWAY_YOUNG_MIB = 256;
+    private static final int GATEWAY_YOUNG_MIB = 128;
 
     /** Memory for speed. Netty would otherwise take a heap of 512 MiB for a small one, and stop pooling its larger buffers. */
     private static final List<String> ROOMY =

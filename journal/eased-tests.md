@@ -127,6 +127,9 @@ This is a model-run second reading of the changes since f0f05ff1, by a model tha
 | `BlockedDiskTest` names the bound of a small heap; `OverdueTest` shares its helper | As strict, with the same numbers. |
 | `CheckoutCostTest`, unchanged | Its limits hold something. Without the optimising compiler it counts 2,505 of 2,700 bytes to search, 1,910 of 2,200 to apply, 235 of 240 of commands, 77 of 92 of parcels and 255 of 305 on disk. With it, the first two are 2,068 and 1,732, so a growth of a quarter can pass. The slack is 2 to 20%, and not always the fifth that its comment gives. |
 
+The script `load-K15-growth-wastes-work` once could not set its 400,000 prices in 120 s, on busy cores. Its 400 connections ignored nine refusals in ten, and 1,000 to 8,000 prices were set a second, on f0f05ff1 too.
+It now uses 128 connections, which set 5,500 a second, and has 300 s for that. The prices, the growths and the verdict are as they were. That such a flood lowers its own goodput is not mended.
+
 ## Where the documents disagreed
 
 | Topic | Settled |

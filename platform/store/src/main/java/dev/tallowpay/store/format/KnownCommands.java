@@ -48,7 +48,7 @@ public final class KnownCommands {
     public static final int RECORD_FORMAT = 7;
 
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
-    public static final int NEWEST_FORMAT = 7;
+    public static final int NEWEST_FORMAT = 8;
 
     /** Each line has a message or enum, and its numbers. A released format never changes. */
     static final String FORMAT_4 = """
@@ -147,8 +147,11 @@ public final class KnownCommands {
             OrderStatus.State 4
             """;
 
+    private static final String FORMAT_8 = """
+            """;
+
     public static final KnownCommands OF_THIS_BUILD =
-            new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6, 7, FORMAT_7));
+            new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6, 7, FORMAT_7, 8, FORMAT_8));
 
     private static final int MOST_NUMBERS = 64;
 

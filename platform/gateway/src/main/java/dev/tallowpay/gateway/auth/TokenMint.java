@@ -41,7 +41,7 @@ public final class TokenMint {
                 .member("exp", expiry.getEpochSecond())
                 .member("iat", issue.getEpochSecond());
         if (readOnly) {
-            json.member("scope", TokenVerifier.Valid.READ);
+            json.member("scope", Scopes.READ);
         }
         byte[] claims = json.finish();
         String signed = HEADER + "." + BASE64.encodeToString(claims);

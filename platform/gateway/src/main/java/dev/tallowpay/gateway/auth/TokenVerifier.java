@@ -9,6 +9,7 @@ import dev.tallowpay.gateway.json.JsonCursor.Kind;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
 import dev.tallowpay.rpc.Cause;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -31,9 +32,6 @@ public final class TokenVerifier {
      */
     public record Valid(String subject, int keyVersion, long expiresAtMillis, long issuedAtS, boolean readOnly)
             implements Check {
-        /** The one scope that means anything here. */
-        public static final String READ = "read";
-
         private static final long MOST_SKEW_S = 60;
 
         public Valid(String subject, int keyVersion, long expiresAtMillis) {
@@ -67,7 +65,7 @@ public final class TokenVerifier {
             @Nullable String claimed) implements Check {}
 
     private static final Names HEADER = new Names("alg", "crit");
-    private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud", "iat", "scope");
+    private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud", "iat", "scope", "scp");
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
     private static final Base64.Decoder DECODER = Base64.getUrlDecoder();
     private static final int SIGNATURE_CHARS = 43;
@@ -176,7 +174,7 @@ public final class TokenVerifier {
         double expiry = Double.NaN;
         double notBefore = 0;
         double issuedAt = 0;
-        boolean readOnly = false;
+        Scopes scopes = Scopes.UNRESTRICTED;
         boolean forUs = true;
         JsonCursor claims = open(text, start, end);
         while (claims.nextMember()) {
@@ -186,7 +184,7 @@ public final class TokenVerifier {
                 case "nbf" -> notBefore = seconds(claims);
                 case "aud" -> forUs = namesUs(claims);
                 case "iat" -> issuedAt = seconds(claims);
-                case "scope" -> readOnly = Valid.READ.equals(string(claims));
+                case "scope", "scp" -> scopes = scopes.and(stringOrList(claims));
                 default -> claims.skip();
             }
         }
@@ -196,6 +194,9 @@ public final class TokenVerifier {
         }
         if (!forUs) {
             return new Invalid("the token is meant for another service: its aud does not name " + AUDIENCE);
+        }
+        if (scopes == Scopes.MALFORMED) {
+            return new Invalid(Scopes.RULE);
         }
         String fault = Requests.subjectFault(subject);
         if (fault != null) {
@@ -210,19 +211,25 @@ public final class TokenVerifier {
                         keyVersion,
                         (long) Math.ceil(expiry * 1000),
                         Valid.issuedAtS(issuedAt, nowSeconds),
-                        readOnly)
+                        scopes == Scopes.READ_ONLY)
                 : new Invalid("the token is not valid yet");
     }
 
     private static boolean namesUs(JsonCursor claims) throws MalformedJson {
-        if (claims.peek() != Kind.ARRAY) {
-            return AUDIENCE.equals(string(claims));
+        Object audience = stringOrList(claims);
+        return audience instanceof List<?> several ? several.contains(AUDIENCE) : AUDIENCE.equals(audience);
+    }
+
+    /** Whatever else stands for a string is null. */
+    private static @Nullable Object stringOrList(JsonCursor json) throws MalformedJson {
+        if (json.peek() != Kind.ARRAY) {
+            return string(json);
         }
-        boolean named = false;
-        for (claims.open(); claims.nextElement(); ) {
-            named |= AUDIENCE.equals(string(claims));
+        List<@Nullable String> strings = new ArrayList<>();
+        for (json.open(); json.nextElement(); ) {
+            strings.add(string(json));
         }
-        return named;
+        return strings;
     }
 
     private static @Nullable String string(JsonCursor json) throws MalformedJson {

@@ -10,6 +10,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.auth.Scopes;
 import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import java.text.ParseException;
 import java.time.Duration;
@@ -65,12 +66,23 @@ record ProviderToken(
             String subject = Party.valueOf(issuer.role().name()).subject(AccountIds.of(issuer.accountNamespace(), sub));
             long issuedAtS =
                     json.get("iat") instanceof Number iat ? Valid.issuedAtS(iat.doubleValue(), nowMillis / 1000.0) : 0;
-            boolean readOnly = Valid.READ.equals(json.get("scope"));
-            return new ProviderToken(jwt, issuer, subject, SECONDS.toMillis(exp.longValue()), issuedAtS, readOnly);
+            return new ProviderToken(
+                    jwt, issuer, subject, SECONDS.toMillis(exp.longValue()), issuedAtS, isReadOnly(json));
         } catch (ParseException | RuntimeException malformed) {
             // The parser lets unchecked exceptions out, for JSON's null in place of a header among others.
             throw new Rejected("the token is not a well-formed, signed JWT");
         }
+    }
+
+    private static boolean isReadOnly(Map<String, Object> claims) throws Rejected {
+        Scopes scopes = Scopes.UNRESTRICTED;
+        for (String name : Scopes.CLAIMS) {
+            scopes = claims.containsKey(name) ? scopes.and(claims.get(name)) : scopes;
+        }
+        if (scopes == Scopes.MALFORMED) {
+            throw new Rejected(Scopes.RULE);
+        }
+        return scopes == Scopes.READ_ONLY;
     }
 
     private static void checkEnvelope(SignedJWT jwt) throws Rejected {

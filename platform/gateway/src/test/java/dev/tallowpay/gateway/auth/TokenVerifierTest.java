@@ -109,10 +109,26 @@ class TokenVerifierTest {
             "iat":"999"           | 0    | false
             "scope":"read"        | 0    | true
             "scope":"read write"  | 0    | false
-            "scope":["read"]      | 0    | false""")
+            "scope":"openid read" | 0    | true
+            "scope":"reader"      | 0    | false
+            "scope":[]            | 0    | false
+            "scope":["read"]      | 0    | true
+            "scp":"read"          | 0    | true
+            "scp":["a","read"]    | 0    | true
+            "scp":["read","write"]    | 0 | false
+            "scp":"read","scope":"a"  | 0 | true""")
     void readsWhenATokenWasIssuedAndWhetherItMayOnlyRead(String claim, long issuedAtS, boolean readOnly) {
         assertThat(check(signed(HS256, CLAIMS.replace("}", "," + claim + "}"))))
                 .isEqualTo(new Valid("shopper:ann", 1, 2_000_000, issuedAtS, readOnly));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7", "null", "true", "{\"read\":true}", "[\"read\",7]", "[[\"read\"]]"})
+    void refusesScopesOfAnotherType(String value) {
+        for (String name : Scopes.CLAIMS) {
+            assertThat(check(signed(HS256, CLAIMS.replace("}", ",\"" + name + "\":" + value + "}"))))
+                    .isEqualTo(new Invalid(Scopes.RULE));
+        }
     }
 
     @Test

@@ -137,6 +137,24 @@ class SignInTest {
     }
 
     @Test
+    void aScopeOfReadStopsWritesHoweverItIsWritten() throws Exception {
+        start();
+        for (String name : List.of("scope", "scp")) {
+            for (Object scopes : List.of("read", "openid read", List.of("read"), List.of("openid", "read"))) {
+                assertThat(send(with(claims -> claims.put(name, scopes))).code())
+                        .isEqualTo("forbidden");
+            }
+            for (Object scopes : List.of("openid", "read write", List.of("write", "read"))) {
+                assertThat(send(with(claims -> claims.put(name, scopes))).status())
+                        .isEqualTo(201);
+            }
+            for (Object scopes : List.of(7, Map.of("read", true), List.of("read", 7))) {
+                assertInvalid(with(claims -> claims.put(name, scopes)));
+            }
+        }
+    }
+
+    @Test
     void badClaimsAreRejected() throws Exception {
         start();
         for (String claim : List.of("iss", "aud", "sub", "exp")) {

@@ -47,6 +47,9 @@ public final class KnownCommands {
     /** From this one on, a leader logs checkouts and their credits as records, and one item of an index ends an owner's block. */
     public static final int RECORD_FORMAT = 7;
 
+    /** From this one on, a segment also ends by the size of its items, which have their owners' names. */
+    public static final int ITEM_BYTES_FORMAT = 8;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 8;
 

@@ -19,7 +19,7 @@ import dev.tallowpay.store.history.index.IndexHashes;
 import dev.tallowpay.store.history.index.Indexes;
 import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.HistoryPiece;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.table.Records;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,7 +187,7 @@ public final class FileHistory implements History {
     }
 
     @Override
-    public void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot) {
+    public void seal(long segment, long baseMs, IntFunction<SlotItems> ownersOfSlot) {
         lastSeal = changesGiven + 1;
         change(SEAL_BYTES, () -> writer.seal(segment, baseMs, ownersOfSlot));
         queue.add(this::publish);

@@ -15,6 +15,7 @@ import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -91,7 +92,7 @@ public interface History extends AutoCloseable {
      * @param ownersOfSlot gives what is good until it is asked again. It is asked on the
      *     history's thread, perhaps more than once. An order that has a key must have that key's serial
      */
-    void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot);
+    void seal(long segment, long baseMs, IntFunction<SlotItems> ownersOfSlot);
 
     default void seal(long segment, long baseMs, Supplier<List<OwnerHistory>> owners) {
         Map<Integer, List<OwnerHistory>> bySlot =

@@ -11,6 +11,7 @@ import dev.tallowpay.store.history.index.BlockPlace;
 import dev.tallowpay.store.history.index.IndexKeeper;
 import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.NewItems;
+import dev.tallowpay.store.history.index.NewRuns;
 import dev.tallowpay.store.history.index.RunOutput;
 import dev.tallowpay.store.history.records.ArchivedSegment;
 import dev.tallowpay.store.history.records.HistoryManifest;
@@ -24,7 +25,7 @@ import dev.tallowpay.store.history.records.SlotPiece;
 import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.Sections;
 import dev.tallowpay.store.history.segment.SegmentFiles;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,36 +117,35 @@ final class HistoryWriter implements AutoCloseable {
                 runs.current());
     }
 
-    void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot) throws IOException {
+    void seal(long segment, long baseMs, IntFunction<SlotItems> ownersOfSlot) throws IOException {
         if (segment < sealedBefore) {
             return;
         }
         endReceiving();
         try (DraftFile file = new DraftFile(folder);
-                RunOutput run = runs.beginRun()) {
+                NewRuns index = new NewRuns(runs)) {
             BlockIndexer.Placer placer = frame -> {
+                index.makeRoom();
                 file.write(frame.array(), frame.offset(), frame.length());
                 return Math.toIntExact(file.size() - frame.length());
             };
-            NewItems items = new NewItems();
             Sections sections = new Sections(baseMs);
             List<SlotExtent> grown = new ArrayList<>();
             for (int slot = 0; slot < Placement.SLOTS; slot++) {
-                SlotHistory owners = ownersOfSlot.apply(slot);
+                SlotItems owners = ownersOfSlot.apply(slot);
                 if (owners.size() > 0) {
                     SlotExtent.Builder extent = extentOf(slot, seeds, segments.size());
                     BlockIndexer indexer = new BlockIndexer(
-                                    items, slot, extent.getSeed(), extent.getBlocks(), segments.size(), placer)
+                                    index.items(), slot, extent.getSeed(), extent.getBlocks(), segments.size(), placer)
                             .withDigestsInPages(digestsInPages);
                     sections.write(slot, extent.getBlocks(), owners, indexer);
                     grown.add(extent.setBlocks(indexer.nextBlock()).build());
-                    items.writeTo(run);
-                    items.clear();
+                    index.endSlot();
                 }
             }
             if (file.size() > 0) {
                 SegmentCopy copy = SegmentFiles.finish(file);
-                runs.add(run);
+                index.finish();
                 segments.add(SegmentRecord.newBuilder().setLocal(copy).build());
                 grown.forEach(extent -> slots.set(extent.getSlot(), extent));
             }

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.recent;
 
-import java.util.Arrays;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.LongBuffer;
 import java.util.function.IntPredicate;
 
 /** From hashes to any number of addresses, by open addressing. It keeps half of each hash, so a hit must be confirmed. */
@@ -9,8 +11,10 @@ final class AddressIndex {
 
     private static final int PLACED_TOGETHER = 128;
 
+    private final Arena memory;
+
     /** Each is half a hash and one more than an address, or 0. */
-    private long[] cells = new long[256];
+    private LongBuffer cells;
 
     private int size;
 
@@ -18,7 +22,7 @@ final class AddressIndex {
      * Additions wait here until the next search, so that their misses of the processor's cache overlap. A follower seldom
      * searches for anything but keys, and so never places the rest.
      */
-    private long[] waiting = new long[PLACED_TOGETHER];
+    private LongBuffer waiting;
 
     private int waitingCount;
 
@@ -26,33 +30,39 @@ final class AddressIndex {
     @SuppressWarnings("UnusedVariable")
     private long prefetched;
 
-    void add(long hash, int address) {
-        if (waitingCount == waiting.length) {
-            waiting = Arrays.copyOf(waiting, 2 * waitingCount);
-        }
-        waiting[waitingCount++] = cellOf(hash, address);
+    AddressIndex(Arena memory) {
+        this.memory = memory;
+        cells = OffHeap.longs(memory, 256);
+        waiting = OffHeap.longs(memory, PLACED_TOGETHER);
     }
 
-    private void grow() {
-        long[] old = cells;
-        cells = new long[2 * old.length];
-        for (long cell : old) {
-            if (cell != 0) {
-                place(cell);
+    void add(long hash, int address) {
+        if (waitingCount == waiting.capacity()) {
+            waiting = OffHeap.doubled(memory, waiting);
+        }
+        waiting.put(waitingCount++, cellOf(hash, address));
+    }
+
+    private void grow(int length) {
+        LongBuffer old = cells;
+        cells = OffHeap.longs(memory, length);
+        for (int at = 0; at < old.capacity(); at++) {
+            if (old.get(at) != 0) {
+                place(old.get(at));
             }
         }
     }
 
     void placeWaiting() {
         size += waitingCount;
-        while (size > cells.length * 5L / 8) {
-            grow();
+        if (size > cells.capacity() * 5L / 8) {
+            grow(2 * Integer.highestOneBit((int) (size * 8L / 5)));
         }
         for (int from = 0; from < waitingCount; from += PLACED_TOGETHER) {
             int to = Math.min(waitingCount, from + PLACED_TOGETHER);
-            prefetch(waiting, from, to);
+            prefetchWaiting(from, to);
             for (int i = from; i < to; i++) {
-                place(waiting[i]);
+                place(waiting.get(i));
             }
         }
         waitingCount = 0;
@@ -61,37 +71,45 @@ final class AddressIndex {
     /** The first address with this hash that the test accepts, or {@link #NONE}. */
     int find(long hash, IntPredicate accepts) {
         int at = search(hash, accepts);
-        return at == NONE ? NONE : (int) cells[at] - 1;
+        return at == NONE ? NONE : (int) cells.get(at) - 1;
     }
 
     void replace(long hash, int earlier, int address) {
         // A search may replace the array.
         int at = search(hash, found -> found == earlier);
-        cells[at] = cellOf(hash, address);
+        cells.put(at, cellOf(hash, address));
     }
 
-    void prefetch(long[] hashes, int from, int to) {
+    void prefetch(long[] hashes, int count) {
         long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += cells[home(hashes[i])];
+        for (int i = 0; i < count; i++) {
+            sum += cells.get(home(hashes[i]));
         }
         prefetched = sum;
     }
 
     void clear() {
         if (size > 0) {
-            Arrays.fill(cells, 0);
+            MemorySegment.ofBuffer(cells).fill((byte) 0);
         }
         size = 0;
         waitingCount = 0;
+    }
+
+    private void prefetchWaiting(int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += cells.get(home(waiting.get(i)));
+        }
+        prefetched = sum;
     }
 
     private int search(long hash, IntPredicate accepts) {
         if (waitingCount > 0) {
             placeWaiting();
         }
-        for (int at = home(hash); cells[at] != 0; at = next(at)) {
-            if ((cells[at] ^ hash) >>> Integer.SIZE == 0 && accepts.test((int) cells[at] - 1)) {
+        for (int at = home(hash); cells.get(at) != 0; at = next(at)) {
+            if ((cells.get(at) ^ hash) >>> Integer.SIZE == 0 && accepts.test((int) cells.get(at) - 1)) {
                 return at;
             }
         }
@@ -100,18 +118,18 @@ final class AddressIndex {
 
     private void place(long cell) {
         int at = home(cell);
-        while (cells[at] != 0) {
+        while (cells.get(at) != 0) {
             at = next(at);
         }
-        cells[at] = cell;
+        cells.put(at, cell);
     }
 
     private int home(long hash) {
-        return (int) (hash >>> Integer.SIZE) & (cells.length - 1);
+        return (int) (hash >>> Integer.SIZE) & (cells.capacity() - 1);
     }
 
     private int next(int at) {
-        return (at + 1) & (cells.length - 1);
+        return (at + 1) & (cells.capacity() - 1);
     }
 
     private static long cellOf(long hash, int address) {

@@ -3,8 +3,8 @@ package dev.tallowpay.store.recent;
 import dev.tallowpay.rpc.wire.Span;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -14,7 +14,6 @@ final class ItemPages {
     private static final int STAGED_BYTES = 8 * 1024;
     private static final int LINE_BYTES = 64;
     private static final int USUAL_LINES = 4;
-    private static final int PREFETCHED_ITEMS = 64;
 
     /** An item that is longer than a page has an array to itself. */
     private final List<ByteBuffer> pages = new ArrayList<>();
@@ -27,7 +26,6 @@ final class ItemPages {
     /** The latest items, which belong in the last page. One long copy need not read the page's memory first. */
     private byte[] staged = new byte[STAGED_BYTES];
 
-    private byte[] gathered = {};
     private int stagedBytes;
     private int nextAddress;
 
@@ -143,28 +141,19 @@ final class ItemPages {
         checksum.reset();
     }
 
-    /** Copies items end to end into an array that the next call uses again. */
-    byte[] gather(int[] addresses) {
-        int at = 0;
-        for (int i = 0; i < addresses.length; i++) {
-            if (i % PREFETCHED_ITEMS == 0) {
-                prefetch(addresses, i, Math.min(addresses.length, i + PREFETCHED_ITEMS));
-            }
-            int address = addresses[i];
-            ByteBuffer page = pageOf(address);
-            int bytes = Item.sizeAt(page, address % PAGE_BYTES);
-            gathered = at + bytes > gathered.length ? Arrays.copyOf(gathered, 2 * (at + bytes)) : gathered;
-            page.get(address % PAGE_BYTES, gathered, at, bytes);
-            at += bytes;
-        }
-        return gathered;
+    int sizeAt(int address) {
+        return Item.sizeAt(pageOf(address), address % PAGE_BYTES);
+    }
+
+    void copy(int address, byte[] target, int at, int bytes) {
+        pageOf(address).get(address % PAGE_BYTES, target, at, bytes);
     }
 
     /** So that their misses of the processor's cache overlap. */
-    private void prefetch(int[] addresses, int from, int until) {
+    void prefetch(IntBuffer addresses, int from, int until) {
         long sum = 0;
         for (int i = from; i < until; i++) {
-            int address = addresses[i];
+            int address = addresses.get(i);
             ByteBuffer page = pageOf(address);
             for (int line = 0; line < USUAL_LINES; line++) {
                 sum += page.get((address + line * LINE_BYTES) & (PAGE_BYTES - 1));

@@ -4,17 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
-import dev.tallowpay.store.table.DamageException;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.SyncedOutput;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -105,7 +102,7 @@ public final class PartFiles {
     }
 
     public static void verify(Path file) throws IOException {
-        read(file);
+        check(file, _ -> {});
     }
 
     void load(List<String> names, Segment open) throws IOException {
@@ -130,11 +127,8 @@ public final class PartFiles {
     }
 
     private static void visit(Path file, Consumer<Item> visitor) throws IOException {
-        byte[] bytes = read(file);
-        for (int at = 0; at < bytes.length - Integer.BYTES; ) {
-            Item item = new Item(bytes, at);
-            visitor.accept(item);
-            at = item.end();
+        try (PartReader reader = new PartReader(file)) {
+            reader.visit(visitor);
         }
     }
 
@@ -176,32 +170,17 @@ public final class PartFiles {
         }
     }
 
-    private static byte[] read(Path file) throws IOException {
-        byte[] bytes;
-        try (InputStream in = Files.newInputStream(file)) {
-            try {
-                bytes = in.readAllBytes();
-            } catch (IOException e) {
-                throw new DamageException(file, e);
-            }
-        } catch (NoSuchFileException e) {
-            throw new DamageException(file, e);
+    private static void check(Path file, Consumer<ByteBuffer> taker) throws IOException {
+        try (PartReader reader = new PartReader(file)) {
+            reader.check(taker);
         }
-        int end = bytes.length - Integer.BYTES;
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, Math.max(0, end));
-        if (end < 0 || ByteBuffer.wrap(bytes).getInt(end) != (int) checksum.getValue()) {
-            throw new DamageException(file, "fails its checksum");
-        }
-        return bytes;
     }
 
     /** Of the items in these files, however they are divided among them. */
     public static ByteString digest(List<Path> parts) throws IOException {
         MessageDigest items = Names.newSha256();
         for (Path part : parts) {
-            byte[] bytes = read(part);
-            items.update(bytes, 0, bytes.length - Integer.BYTES);
+            check(part, items::update);
         }
         return ByteString.copyFrom(items.digest());
     }

@@ -37,6 +37,9 @@ public final class RecentHistory implements Unloading.Sealing {
     /** Of entries and keys. It is part of the format, like the age. */
     public static final int SEGMENT_BYTES = 16 << 20;
 
+    /** From {@link KnownCommands#ITEM_BYTES_FORMAT}, the heads and owners' names of a segment's items may take as much again. */
+    private static final int ITEM_BYTES = 2 * SEGMENT_BYTES;
+
     private static final long SEGMENT_MILLIS = Duration.ofHours(1).toMillis();
 
     private static final long SEAL_WAIT_NANOS = Duration.ofMillis(50).toNanos();
@@ -130,7 +133,9 @@ public final class RecentHistory implements Unloading.Sealing {
     /** Call after each log entry. */
     public void sealIfDue() {
         int bytes = open().messageBytes();
-        if (bytes >= SEGMENT_BYTES || (bytes > 0 && group.getTimeMs() - group.getOpenSinceMs() >= SEGMENT_MILLIS)) {
+        if (bytes >= SEGMENT_BYTES
+                || (open().itemBytes() >= ITEM_BYTES && group.getFormat() >= KnownCommands.ITEM_BYTES_FORMAT)
+                || (bytes > 0 && group.getTimeMs() - group.getOpenSinceMs() >= SEGMENT_MILLIS)) {
             seal();
         }
     }
@@ -195,7 +200,7 @@ public final class RecentHistory implements Unloading.Sealing {
     public boolean hasRoom() {
         long bytes = 0;
         for (Segment segment : from(history.searchableBefore())) {
-            bytes += segment.messageBytes();
+            bytes += Math.max(segment.messageBytes(), Math.min(ITEM_BYTES, segment.itemBytes()) / 2);
         }
         return bytes < 3L * SEGMENT_BYTES && history.hasRoom();
     }

@@ -2,7 +2,7 @@ package dev.tallowpay.store.recent;
 
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Entry;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.table.StorageKeys;
@@ -25,20 +25,30 @@ final class Segment {
 
     private final Hasher hasher;
     private final ItemPages pages;
-    private final AddressIndex keys = new AddressIndex();
-    private final AddressIndex index = new AddressIndex();
+    private final AddressIndex keys;
+    private final AddressIndex index;
 
-    private final SlotOrder order = new SlotOrder();
-    private final SlotHistory sealing = new SlotHistory();
+    private final SlotOrder order;
+    private final SlotSorter sorter;
     private int messageBytes;
+    private int itemBytes;
 
     Segment(Arena memory, Hasher hasher) {
         this.hasher = hasher;
         pages = new ItemPages(memory);
+        keys = new AddressIndex(memory);
+        index = new AddressIndex(memory);
+        order = new SlotOrder(memory);
+        sorter = new SlotSorter(pages);
     }
 
     int messageBytes() {
         return messageBytes;
+    }
+
+    /** The messages with their heads and their owners' names. */
+    int itemBytes() {
+        return itemBytes;
     }
 
     ItemPages pages() {
@@ -101,7 +111,7 @@ final class Segment {
     }
 
     void prefetchKeys(long[] hashes, int count) {
-        keys.prefetch(hashes, 0, count);
+        keys.prefetch(hashes, count);
     }
 
     void readyForReads() {
@@ -144,18 +154,8 @@ final class Segment {
     }
 
     /** For one thread, once adding has stopped. The result is good until the next call. */
-    SlotHistory ownersOf(int slot) {
-        int[] addresses = order.of(slot);
-        byte[] items = pages.gather(addresses);
-        sealing.reset(items, addresses.length);
-        for (int i = 0, at = 0; i < addresses.length; i++) {
-            Item item = new Item(items, at);
-            Span message = item.message();
-            Span subject = StorageKeys.subject(item.owner());
-            sealing.add(subject.offset(), subject.length(), item.sequence(), message.offset(), message.length());
-            at = message.offset() + message.length();
-        }
-        return sealing;
+    SlotItems ownersOf(int slot) {
+        return sorter.sort(order.of(slot));
     }
 
     void clear() {
@@ -164,11 +164,13 @@ final class Segment {
         keys.clear();
         order.clear();
         messageBytes = 0;
+        itemBytes = 0;
     }
 
     private int append(byte[] owner, long ofOwner, long sequence, byte[] keySerial, Span message) {
         int address = pages.add(owner, sequence, keySerial, message);
         messageBytes += message.length();
+        itemBytes += Item.sizeOf(owner, message);
         order.add(StorageKeys.slot(owner), address);
         if (!Arrays.equals(keySerial, Item.NO_KEY)) {
             keys.add(hashOfKey(ofOwner, keySerial), address);

@@ -1,6 +1,9 @@
 package dev.tallowpay.store.recent;
 
 import dev.tallowpay.store.api.Placement;
+import java.lang.foreign.Arena;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /** The addresses of a segment's items, by slot. Adding one is an append; the thread that seals puts them in order. */
@@ -8,18 +11,25 @@ final class SlotOrder {
     private final int[] sizes = new int[Placement.SLOTS];
     private final int[] ends = new int[Placement.SLOTS];
 
-    /** Each is a slot and an address. */
-    private long[] added = new long[256];
+    private final Arena memory;
 
-    private int[] bySlot = {};
+    /** Each is a slot and an address. */
+    private LongBuffer added;
+
+    private IntBuffer bySlot = IntBuffer.allocate(0);
     private int count;
     private boolean dealt;
 
+    SlotOrder(Arena memory) {
+        this.memory = memory;
+        added = OffHeap.longs(memory, 256);
+    }
+
     void add(int slot, int address) {
-        if (count == added.length) {
-            added = Arrays.copyOf(added, 2 * count);
+        if (count == added.capacity()) {
+            added = OffHeap.doubled(memory, added);
         }
-        added[count++] = (long) slot << Integer.SIZE | address;
+        added.put(count++, (long) slot << Integer.SIZE | address);
         sizes[slot]++;
     }
 
@@ -27,12 +37,12 @@ final class SlotOrder {
         return sizes[slot] > 0;
     }
 
-    /** Once adding has stopped. They rise. */
-    int[] of(int slot) {
+    /** Once adding has stopped. They rise, unless the caller has put them in another order. */
+    IntBuffer of(int slot) {
         if (!dealt) {
             deal();
         }
-        return Arrays.copyOfRange(bySlot, ends[slot] - sizes[slot], ends[slot]);
+        return bySlot.slice(ends[slot] - sizes[slot], sizes[slot]);
     }
 
     void clear() {
@@ -42,13 +52,14 @@ final class SlotOrder {
     }
 
     private void deal() {
-        bySlot = bySlot.length < count ? new int[added.length] : bySlot;
+        bySlot = bySlot.capacity() < count ? OffHeap.ints(memory, added.capacity()) : bySlot;
         ends[0] = 0;
         for (int slot = 1; slot < Placement.SLOTS; slot++) {
             ends[slot] = ends[slot - 1] + sizes[slot - 1];
         }
         for (int i = 0; i < count; i++) {
-            bySlot[ends[(int) (added[i] >>> Integer.SIZE)]++] = (int) added[i];
+            long item = added.get(i);
+            bySlot.put(ends[(int) (item >>> Integer.SIZE)]++, (int) item);
         }
         dealt = true;
     }

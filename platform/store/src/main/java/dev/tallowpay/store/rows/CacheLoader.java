@@ -23,6 +23,9 @@ final class CacheLoader implements AutoCloseable {
 
     private static final int BATCH = 128;
 
+    /** A batch of long rows, such as carts, ends early. So the queue has 2 MiB, and one more row for each batch. */
+    private static final int BATCH_BYTES = 8 << 10;
+
     /** Taking this many holds up the applying thread for a few milliseconds. */
     private static final int QUEUED_BATCHES = 256;
 
@@ -48,6 +51,8 @@ final class CacheLoader implements AutoCloseable {
 
     /** The loading thread's. */
     private Batch filling = new Batch();
+
+    private int fillingBytes;
 
     /** An interrupt would close the files under the applying thread. */
     private volatile boolean stopped;
@@ -93,7 +98,8 @@ final class CacheLoader implements AutoCloseable {
             source.giveTo((key, value) -> {
                 filling.keys().add(key);
                 filling.values().add(value);
-                return filling.keys().size() < BATCH || handOver();
+                fillingBytes += key.length + value.length;
+                return (filling.keys().size() < BATCH && fillingBytes < BATCH_BYTES) || handOver();
             });
             handOver();
         } catch (IOException | StorageException e) {
@@ -107,6 +113,7 @@ final class CacheLoader implements AutoCloseable {
         try {
             loaded.put(filling);
             filling = new Batch();
+            fillingBytes = 0;
             return !stopped;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

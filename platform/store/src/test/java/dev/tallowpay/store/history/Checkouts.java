@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,7 @@ final class Checkouts {
     }
 
     /** By slot. A few merchants get most of them. */
-    IntFunction<SlotHistory> next(int count) {
+    IntFunction<SlotItems> next(int count) {
         Map<Integer, OwnerHistory.Builder> parts = new HashMap<>();
         for (int i = 0; i < count; i++) {
             int payer = random.nextInt(shoppers.length);

@@ -8,7 +8,7 @@ import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.Indexes;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.recent.Sales;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -86,7 +86,7 @@ final class HistoryBenchmark {
     }
 
     private static void seal(FileHistory history, int segment, Sales sales) throws IOException {
-        IntFunction<SlotHistory> next = sales.next(PER_SEGMENT);
+        IntFunction<SlotItems> next = sales.next(PER_SEGMENT);
         FileHistoryTest.save(history);
         history.seal(segment, Sales.BASE_MS, next);
         history.archived(Archived.newBuilder()

@@ -15,7 +15,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.api.v4.Text;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -109,7 +109,7 @@ public final class MemoryHistory implements History {
     }
 
     @Override
-    public synchronized void seal(long segment, long baseMs, IntFunction<SlotHistory> ownersOfSlot) {
+    public synchronized void seal(long segment, long baseMs, IntFunction<SlotItems> ownersOfSlot) {
         if (segment >= searchableBefore) {
             for (int slot = 0; slot < Placement.SLOTS; slot++) {
                 Owners.of(ownersOfSlot.apply(slot)).forEach(part -> take(part.toByteString()));

@@ -3,9 +3,11 @@ package dev.tallowpay.store.history;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.SettledKey;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.table.Records;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,21 +16,23 @@ import java.util.Map;
 public final class Owners {
     private Owners() {}
 
-    public static List<OwnerHistory> of(SlotHistory slot) {
+    public static List<OwnerHistory> of(SlotItems slot) {
         Map<String, OwnerHistory.Builder> owners = new LinkedHashMap<>();
-        slot.sort();
-        for (int place = 0; place < slot.size(); place++) {
-            long sequence = slot.sequence(place);
-            OwnerHistory.Builder owner = owners.computeIfAbsent(
-                    slot.subject(place).text(),
-                    subject -> OwnerHistory.newBuilder()
-                            .setOwner(Build.party(subject))
-                            .setFirstSequence(sequence));
-            if (sequence == 0) {
-                owner.addKeys(Records.parse(SettledKey.parser(), slot.message(place)));
-            } else {
-                owner.addEntries(Records.parse(Entry.parser(), slot.message(place)));
-            }
+        try {
+            slot.giveInOrder((name, sequence, message) -> {
+                OwnerHistory.Builder owner = owners.computeIfAbsent(
+                        name.text(),
+                        subject -> OwnerHistory.newBuilder()
+                                .setOwner(Build.party(subject))
+                                .setFirstSequence(sequence));
+                if (sequence == 0) {
+                    owner.addKeys(Records.parse(SettledKey.parser(), message));
+                } else {
+                    owner.addEntries(Records.parse(Entry.parser(), message));
+                }
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         return owners.values().stream().map(OwnerHistory.Builder::build).toList();
     }

@@ -7,7 +7,7 @@ import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Text;
-import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
@@ -38,7 +38,7 @@ public final class Sales {
     }
 
     /** Merchants are chosen by Zipf's law. The result is good until the next call but one. */
-    public IntFunction<SlotHistory> next(int count) {
+    public IntFunction<SlotItems> next(int count) {
         Segment segment = segments[filled++ % segments.length];
         segment.clear();
         for (int i = 0; i < count; i++) {

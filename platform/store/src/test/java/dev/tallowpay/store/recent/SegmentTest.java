@@ -9,14 +9,25 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.Owners;
+import dev.tallowpay.store.history.segment.SlotHistory;
+import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.requests.FlatEntry;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.table.StorageKeys;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +68,49 @@ class SegmentTest {
             histories.add(history.build());
         }
         assertThat(Owners.of(segment.ownersOf(SLOT))).containsExactlyInAnyOrderElementsOf(histories);
+    }
+
+    /** Replicas of 0.6.0 sort all at once, and must seal the same bytes. A seal that fails asks again. */
+    @Test
+    void aSlotOfManyStretchesComesInTheSameOrderAsIfSortedAtOnce() throws IOException {
+        Random random = new Random(1);
+        List<Party> shoppers = Stream.generate(() -> Names.shopper("x".repeat(random.nextInt(1, 100))
+                        + random.ints(random.nextInt(12), 0, 4)
+                                .mapToObj(i -> "\0\0a\u00e9".substring(i, i + 1))
+                                .collect(Collectors.joining())))
+                .filter(shopper -> Names.slotOf(shopper) == SLOT)
+                .distinct()
+                .limit(30)
+                .toList();
+        Segment segment = new Segment(Arena.ofAuto(), new Hasher(0x5DEECE66D1234567L));
+        Map<Party, OwnerHistory.Builder> owners = new HashMap<>();
+        for (int n = 0; n < 30_000; n++) {
+            Party shopper = shoppers.get(random.nextBoolean() ? 0 : random.nextInt(shoppers.size()));
+            OwnerHistory.Builder own = owners.computeIfAbsent(
+                    shopper, _ -> OwnerHistory.newBuilder().setOwner(shopper).setFirstSequence(1));
+            if (random.nextBoolean()) {
+                own.addEntries(sale(shopper, n));
+                segment.addEntry(
+                        StorageKeys.owner(shopper), own.getEntriesCount(), serial(n), FlatEntry.of(sale(shopper, n)));
+            } else {
+                SettledKey key =
+                        SettledKey.newBuilder().setKey(Build.key("k" + n)).build();
+                own.addKeys(key);
+                segment.addKey(StorageKeys.owner(shopper), serial(n), Span.of(key.toByteArray()));
+            }
+        }
+        List<String> atOnce = spelled(SlotHistory.of(
+                owners.values().stream().map(OwnerHistory.Builder::build).toList()));
+
+        assertThat(segment.ownersOf(SLOT)).isInstanceOf(MergedStretches.class);
+        assertThat(spelled(segment.ownersOf(SLOT))).isEqualTo(atOnce);
+    }
+
+    private static List<String> spelled(SlotItems items) throws IOException {
+        List<String> all = new ArrayList<>();
+        items.giveInOrder((subject, sequence, message) ->
+                all.add(subject.text() + " " + sequence + " " + Arrays.hashCode(message.toByteArray())));
+        return all;
     }
 
     private static byte[] serial(int number) {

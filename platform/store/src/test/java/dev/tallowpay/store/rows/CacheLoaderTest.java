@@ -7,7 +7,9 @@ import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,24 @@ class CacheLoaderTest {
 
         assertThat(cached()).isEqualTo(KEYS.size());
         assertThat(cache.get(KEYS.getLast())).isEqualTo(NEWER);
+    }
+
+    /** Nothing polls it while the rest of the state opens. */
+    @Test
+    void longRowsAreReadAheadOnlyByMegabytes() {
+        byte[] cart = new byte[27_000];
+        AtomicInteger read = new AtomicInteger();
+        CompletableFuture<Thread> reader = new CompletableFuture<>();
+        try (var _ = new CacheLoader(cache, new LoadPace(KEYS.size()), () -> nanos, visitor -> {
+            reader.complete(Thread.currentThread());
+            while (read.get() < KEYS.size() && visitor.visit(KEYS.get(read.get()), cart)) {
+                read.incrementAndGet();
+            }
+        })) {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> reader.join().getState() == Thread.State.WAITING || read.get() == KEYS.size());
+            assertThat(read.get() * cart.length).isLessThan(8 << 20);
+        }
     }
 
     private CacheLoader loaderFor(long storedKeys) throws InterruptedException {

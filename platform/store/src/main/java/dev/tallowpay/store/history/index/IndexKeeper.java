@@ -54,7 +54,21 @@ public final class IndexKeeper implements AutoCloseable {
 
     /** Changes nothing if it fails. */
     public void add(RunOutput run) throws IOException {
-        insert(RunFile.open(folder.resolve(run.finish())), Slots.NONE, List.of());
+        add(List.of(run.finish()));
+    }
+
+    /** Adds all of these finished runs, or none. */
+    void add(List<String> names) throws IOException {
+        List<RunFile> files = new ArrayList<>();
+        try {
+            for (String name : names) {
+                files.add(RunFile.open(folder.resolve(name)));
+            }
+        } catch (IOException e) {
+            files.forEach(RunFile::release);
+            throw e;
+        }
+        files.forEach(file -> insert(file, Slots.NONE, List.of()));
     }
 
     public void drop(Slots slots) {

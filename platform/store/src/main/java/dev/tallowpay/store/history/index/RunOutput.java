@@ -54,6 +54,10 @@ public final class RunOutput implements AutoCloseable {
         }
     }
 
+    long keys() {
+        return keys;
+    }
+
     /** Returns its name. */
     String finish() throws IOException {
         if (!page.isEmpty()) {

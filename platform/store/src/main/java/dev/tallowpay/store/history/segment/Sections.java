@@ -24,42 +24,43 @@ public final class Sections {
     private final Buffer block = new Buffer();
     private final Buffer part = new Buffer();
     private final EntryNames names = new EntryNames();
+    private Span subjectOfPart = Span.EMPTY;
+    private int nextBlock;
 
     public Sections(long baseMs) {
         this.baseMs = baseMs;
     }
 
-    public void write(int slot, int firstBlock, SlotHistory history, BlockVisitor visitor) throws IOException {
-        int number = firstBlock;
+    public void write(int slot, int firstBlock, SlotItems items, BlockVisitor visitor) throws IOException {
+        nextBlock = firstBlock;
         block.size = BlockFrame.BODY_AT;
-        history.sort();
-        for (int place = 0; place < history.size(); place++) {
-            if (history.followsAnotherOwner(place)) {
-                closePart();
-            }
-            if (block.size - BlockFrame.BODY_AT + part.size >= BLOCK_BYTES) {
-                visitor.block(closeBlock(slot, number++));
-            }
-            long sequence = history.sequence(place);
-            if (part.size == 0) {
-                beginPart(history.subject(place), sequence, visitor);
-            }
-            if (sequence != 0) {
-                Span entry = history.message(place);
-                addEntry(entry.array(), entry.offset(), entry.offset() + entry.length());
-                visitor.entry(sequence, names);
-            } else {
-                Span key = history.message(place);
-                visitor.key(SettledKey.parser().parseFrom(key.array(), key.offset(), key.length()));
-                part.field(OwnerHistory.KEYS_FIELD_NUMBER, key.array(), key.offset(), key.length());
-            }
+        items.giveInOrder((subject, sequence, message) -> add(slot, subject, sequence, message, visitor));
+        if (items.size() > 0) {
+            visitor.block(closeBlock(slot));
         }
-        if (history.size() > 0) {
-            visitor.block(closeBlock(slot, number));
+    }
+
+    private void add(int slot, Span subject, long sequence, Span message, BlockVisitor visitor) throws IOException {
+        if (part.size > 0 && !subject.hasBytesOf(subjectOfPart)) {
+            closePart();
+        }
+        if (block.size - BlockFrame.BODY_AT + part.size >= BLOCK_BYTES) {
+            visitor.block(closeBlock(slot));
+        }
+        if (part.size == 0) {
+            beginPart(subject, sequence, visitor);
+        }
+        if (sequence != 0) {
+            addEntry(message.array(), message.offset(), message.offset() + message.length());
+            visitor.entry(sequence, names);
+        } else {
+            visitor.key(SettledKey.parser().parseFrom(message.array(), message.offset(), message.length()));
+            part.field(OwnerHistory.KEYS_FIELD_NUMBER, message.array(), message.offset(), message.length());
         }
     }
 
     private void beginPart(Span subject, long firstSequence, BlockVisitor visitor) throws IOException {
+        subjectOfPart = subject;
         int role = Parties.roleOf(subject);
         Span id = Parties.idOf(subject, role);
         part.makeRoom(id.length());
@@ -107,9 +108,9 @@ public final class Sections {
         }
     }
 
-    private Span closeBlock(int slot, int number) {
+    private Span closeBlock(int slot) {
         closePart();
-        Span frame = BlockFrame.around(block.bytes, block.size, slot, number);
+        Span frame = BlockFrame.around(block.bytes, block.size, slot, nextBlock++);
         block.size = BlockFrame.BODY_AT;
         return frame;
     }

@@ -4,6 +4,7 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.SettledKey;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -12,10 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * What a segment has of one slot: its owners' entries and settled keys, all in one array. They are added in the order in
- * which they were made, and read by their places after {@link #sort}.
+ * Items of one slot that all lie in one array. They are added in the order in which they were made.
  */
-public final class SlotHistory {
+public final class SlotHistory implements SlotItems {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** An item's subject and its message each have an offset and a length. */
@@ -84,36 +84,34 @@ public final class SlotHistory {
         order[item] = item;
     }
 
+    @Override
     public int size() {
         return size;
     }
 
-    /** By subject. Each owner's entries come before its keys, and both keep their order. */
-    public void sort() {
-        if (size > 1) {
-            sort(0, size, 0);
+    @Override
+    public void giveInOrder(Taker taker) throws IOException {
+        sort();
+        for (int place = 0; place < size; place++) {
+            int item = order[place];
+            int at = item * WIDTH;
+            taker.take(
+                    new Span(bytes, spans[at], spans[at + 1]),
+                    sequences[item],
+                    new Span(bytes, spans[at + 2], spans[at + 3]));
         }
     }
 
-    public Span subject(int place) {
-        int at = order[place] * WIDTH;
-        return new Span(bytes, spans[at], spans[at + 1]);
+    /** The items' numbers, which count from 0 as they were added, in the order in which they would be given. */
+    public int[] numbersInOrder() {
+        sort();
+        return Arrays.copyOf(order, size);
     }
 
-    public long sequence(int place) {
-        return sequences[order[place]];
-    }
-
-    public Span message(int place) {
-        int at = order[place] * WIDTH;
-        return new Span(bytes, spans[at + 2], spans[at + 3]);
-    }
-
-    boolean followsAnotherOwner(int place) {
-        int own = order[place] * WIDTH;
-        int other = order[Math.max(0, place - 1)] * WIDTH;
-        return !Arrays.equals(
-                bytes, spans[own], spans[own] + spans[own + 1], bytes, spans[other], spans[other] + spans[other + 1]);
+    private void sort() {
+        if (size > 1) {
+            sort(0, size, 0);
+        }
     }
 
     /**
@@ -125,7 +123,7 @@ public final class SlotHistory {
         long differing = 0;
         for (int place = from; place < until; place++) {
             if (isLast) {
-                sorting[place] = 2L * spans[order[place] * WIDTH + 1] + (sequence(place) == 0 ? 1 : 0);
+                sorting[place] = 2L * spans[order[place] * WIDTH + 1] + (sequences[order[place]] == 0 ? 1 : 0);
             }
             differing |= sorting[place] ^ sorting[from];
         }

@@ -1,0 +1,17 @@
+package dev.tallowpay.store.history.segment;
+
+import dev.tallowpay.rpc.wire.Span;
+import java.io.IOException;
+
+/** What a segment has of one slot: its owners' entries and settled keys. */
+public interface SlotItems {
+    interface Taker {
+        /** The sequence of a settled key is 0. The spans stay good until the slot's last item has been given. */
+        void take(Span subject, long sequence, Span message) throws IOException;
+    }
+
+    int size();
+
+    /** By subject. Each owner's entries come before its keys, and both keep their order. */
+    void giveInOrder(Taker taker) throws IOException;
+}

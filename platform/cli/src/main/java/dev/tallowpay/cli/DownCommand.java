@@ -3,9 +3,10 @@ package dev.tallowpay.cli;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.migrate.Migration;
 import dev.tallowpay.cluster.process.Processes;
-import dev.tallowpay.cluster.remote.Checkup;
+import dev.tallowpay.cluster.remote.Departure;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +29,8 @@ final class DownCommand implements Runnable {
 
     private static void warn(Cluster cluster) {
         try {
-            List<Integer> halted = Checkup.groupsHaltedBy(cluster, cluster.localSlots());
+            List<Slot> replicas = Departure.runningReplicas(cluster, cluster.localSlots());
+            List<Integer> halted = replicas.isEmpty() ? List.of() : new Departure(cluster, replicas).announce();
             if (!halted.isEmpty()) {
                 System.err.println("This halts " + StopCommand.names(halted) + ", whose majority it takes.");
             }

@@ -8,16 +8,18 @@ import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Layout;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Advice;
-import dev.tallowpay.cluster.remote.Checkup;
+import dev.tallowpay.cluster.remote.Clocks;
 import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Copies;
 import dev.tallowpay.cluster.remote.Headroom;
 import dev.tallowpay.cluster.remote.Neighbours;
+import dev.tallowpay.cluster.remote.TrialWrites;
 import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.Response;
 import dev.tallowpay.node.admin.Build;
 import dev.tallowpay.node.admin.FolderMark;
+import dev.tallowpay.node.admin.Health;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Runnable {
     private static final String ROW = "%-12s %-8s %8s  %s";
     private static final Set<String> IN_COLUMNS =
-            Set.of("name", "state", "pid", "address", "id", "incarnation", FolderMark.FACT);
+            Set.of("name", "state", "pid", "address", "id", "incarnation", FolderMark.FACT, Health.CLOCK_FACT);
 
     private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration LEADER_PATIENCE = Duration.ofSeconds(3);
@@ -50,7 +52,7 @@ final class StatusCommand implements Runnable {
 
     @Option(
             names = "--check",
-            description = "Exits with 1 unless every shard takes writes and every tier has a ready node.")
+            description = "Exits with 1 unless every shard commits a trial write and every tier has a ready node.")
     private boolean check;
 
     @Override
@@ -70,12 +72,15 @@ final class StatusCommand implements Runnable {
         List<Daemon> all = Stream.of(layout.allSlots(), layout.members(), layout.agents())
                 .<Daemon>flatMap(List::stream)
                 .toList();
+        long askedAt = System.nanoTime();
         Map<Daemon, JsonNode> answers = new Consoles(cluster).askAll(all, PATIENCE, "status");
+        Duration asking = Duration.ofNanos(System.nanoTime() - askedAt);
         all.forEach(daemon ->
                 System.out.println(row(cluster, daemon, answers.getOrDefault(daemon, MissingNode.getInstance()))));
         cluster.view().getHostsList().stream()
                 .filter(Host::getDrained)
                 .forEach(host -> System.out.println("Host " + host.getName() + " is drained, until 'drain --undo'."));
+        Clocks.farOff(answers, asking).forEach(System.out::println);
         dir.noteEdits();
         neighbours.differences().forEach(difference -> System.err.println("Unlike this folder, " + difference));
         if (running) {
@@ -86,7 +91,9 @@ final class StatusCommand implements Runnable {
                     cluster,
                     layout.allSlots().stream().filter(answers::containsKey).toList());
         }
-        require(new Checkup(layout.allSlots(), answers).faults(layout.groups()));
+        if (check) {
+            require(new TrialWrites(cluster, layout.allSlots()).run().faults(layout.groups()));
+        }
     }
 
     private void require(List<String> faults) {

@@ -3,7 +3,8 @@ package dev.tallowpay.cli;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.layout.Daemon;
-import dev.tallowpay.cluster.remote.Checkup;
+import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.remote.Departure;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -26,10 +27,11 @@ final class StopCommand implements Runnable {
     public void run() {
         Cluster cluster = dir.open();
         List<Daemon> daemons = nodes.stream().map(cluster::daemon).toList();
-        List<Integer> halted = force ? List.of() : Checkup.groupsHaltedBy(cluster, daemons);
+        List<Slot> replicas = Departure.runningReplicas(cluster, daemons);
+        List<Integer> halted = force || replicas.isEmpty() ? List.of() : new Departure(cluster, replicas).claim();
         if (!halted.isEmpty()) {
             throw new ClusterException(
-                    "nothing was stopped, since %s would lose its majority. Wait until 'status' shows the other replicas ready, or add --force"
+                    "nothing was stopped, since %s would lose its majority. Wait until 'status' shows the other replicas ready, with no disk failing and none unheard or leaving, or add --force"
                             .formatted(names(halted)));
         }
         cluster.stop(daemons);

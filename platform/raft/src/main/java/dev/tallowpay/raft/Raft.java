@@ -376,6 +376,11 @@ public final class Raft {
         return log.commit();
     }
 
+    /** The last entry that is on this replica's own disk. */
+    public long storedIndex() {
+        return log.durable();
+    }
+
     /** The highest commit index that this replica has heard of, whether or not it has the entries. */
     public long groupCommitIndex() {
         return follower == null ? log.commit() : Math.max(log.commit(), follower.leaderCommit());

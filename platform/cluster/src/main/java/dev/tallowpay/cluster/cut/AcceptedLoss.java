@@ -43,7 +43,6 @@ public final class AcceptedLoss {
     private final OrderNames orders;
     private final Stocktaking stocktaking;
 
-    /** Exists from the acceptance until the booking. Without it, a difference in the books has no known cause. */
     private final Path unbooked;
 
     /**
@@ -56,7 +55,7 @@ public final class AcceptedLoss {
         this.report = report;
         this.stocktaking = new Stocktaking(cluster, report);
         this.cluster = cluster;
-        this.unbooked = cluster.dir().resolve("unbooked-loss");
+        this.unbooked = cluster.folder().unbookedLoss();
     }
 
     /** Returns whether there is a loss to {@link #book}. A group that only waits to compare its history has none. */

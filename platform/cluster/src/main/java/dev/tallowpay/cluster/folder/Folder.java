@@ -67,6 +67,11 @@ public record Folder(Path dir) {
         return WrappingKey.beside(linkSecret());
     }
 
+    /** Exists from the acceptance of a loss until its booking. Without it, a difference in the books has no known cause. */
+    public Path unbookedLoss() {
+        return dir.resolve("unbooked-loss");
+    }
+
     /** Exists while a restore has not finished. */
     public Path restoring() {
         return dir.resolve("restoring");

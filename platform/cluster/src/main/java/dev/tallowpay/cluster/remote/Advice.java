@@ -13,6 +13,7 @@ import dev.tallowpay.control.wire.Heartbeat;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Response;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,10 @@ public record Advice(Cluster cluster) {
                     ("Service waits for %s. Start what is missing if you can: going on without it loses writes if another replica's disk is"
                                     + " an old copy. If it is lost, or an earlier 'replace' did not finish, run:%n  tallowpay replace --dir %s %s")
                             .formatted(String.join(", ", awaited), cluster.dir(), String.join(" ", awaited)));
+        }
+        if (Files.exists(cluster.folder().unbookedLoss())) {
+            lines.add(
+                    "An 'accept-loss' on this host has not ended. Until it has, limited products may be off sale, and the books may not balance. If it no longer runs, run it again.");
         }
         status.ifPresent(known -> lines.addAll(onOutdatedGroups(known)));
         onUnknownGroups(status.map(Response::getState).orElse(cluster.view())).ifPresent(lines::add);

@@ -7,6 +7,7 @@ import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Consoles;
+import dev.tallowpay.cluster.remote.Departure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public record RollingRestart(Cluster cluster, Consumer<String> notes) {
         if (cluster.pid(daemon).isPresent()) {
             requireNoChange();
             requirePeers(daemon);
+            requireMajority(daemon);
         }
         notes.accept("Restarting " + daemon.name() + "...");
         cluster.folder().write(inProgress(), daemon.name());
@@ -79,6 +81,16 @@ public record RollingRestart(Cluster cluster, Consumer<String> notes) {
                     ++looks == LOOKS_AT_PEERS,
                     "%s was left running, since its group lacks %s. Start or replace that, and run this again"
                             .formatted(daemon.name(), String.join(" and ", missing)));
+        }
+    }
+
+    private void requireMajority(Daemon daemon) {
+        if (daemon instanceof Slot slot
+                && slot.isReplica()
+                && !new Departure(cluster, List.of(slot)).claim().isEmpty()) {
+            throw new ClusterException(
+                    "%s was left running, since its group would not commit without it. Run this again once 'status' shows no disk failing, and no replica unheard or leaving"
+                            .formatted(slot.name()));
         }
     }
 

@@ -20,6 +20,8 @@ class CheckupTest {
     private final List<Slot> slots = FirstLayout.slots(Topology.load("tiny").withNodes(Map.of(Tier.STORE, 6)));
     private final Map<Slot, ObjectNode> answers = new HashMap<>();
 
+    private final Map<Integer, Long> committed = new HashMap<>(Map.of(0, 10L, 1, 10L));
+
     @BeforeEach
     void allAreReadyAndTheFirstOfEachGroupLeads() {
         slots.forEach(
@@ -68,16 +70,63 @@ class CheckupTest {
     void aLeaderAloneTakesNoWrites() {
         answers.remove(store(1));
         answers.remove(store(2));
+        committed.remove(0);
 
         assertThat(faults()).singleElement().asString().contains("group 0", "most of its replicas");
     }
 
+    @Test
+    void aReplicaThatHasNotStoredTheTrialWriteStandsInForNobody() {
+        said(0).put("stored", 10);
+        said(1).put("stored", 9);
+        said(2).put("stored", 11);
+
+        assertThat(haltedBy(1)).isEmpty();
+        assertThat(haltedBy(2)).containsExactly(0);
+    }
+
+    @Test
+    void thoseThatStayMustHearEachOtherBothWays() {
+        said(1).putArray("unheard").add("store-2");
+
+        assertThat(haltedBy(0)).containsExactly(0);
+        assertThat(haltedBy(1)).isEmpty();
+        assertThat(haltedBy(2)).isEmpty();
+    }
+
+    @Test
+    void oneThatAnotherCommandIsStoppingCountsAsGone() {
+        said(1).put("leaving", true);
+
+        assertThat(haltedBy(1)).isEmpty();
+        assertThat(haltedBy(2)).containsExactly(0);
+        assertThat(faults()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatCallsItselfSoundMustAlsoCommit() {
+        committed.remove(1);
+
+        assertThat(faults()).containsExactly("Store group 1 takes no writes: a trial write did not commit.");
+    }
+
+    @Test
+    void aGroupThatCommitsMayStillRefuseCallers() {
+        said(0).put("disputed", "they differ");
+        said(3).put("awaits_recount", "run it again");
+
+        assertThat(faults())
+                .containsExactly(
+                        "Store group 0 takes no writes: its replicas disagree.",
+                        "Store group 1 refuses checkouts: run it again.");
+    }
+
     private List<String> faults() {
-        return new Checkup(slots, Map.copyOf(answers)).faults(List.of(0, 1));
+        return new Checkup(slots, Map.copyOf(answers), committed).faults(List.of(0, 1));
     }
 
     private List<Integer> haltedBy(int... stores) {
-        return new Checkup(slots, Map.copyOf(answers))
+        return new Checkup(slots, Map.copyOf(answers), committed)
                 .groupsHaltedBy(IntStream.of(stores).mapToObj(this::store).toList());
     }
 

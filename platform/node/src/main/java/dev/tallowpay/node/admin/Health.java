@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * for those would turn a stall elsewhere into a cold start here.
  */
 public final class Health {
+    public static final String CLOCK_FACT = "clock_ms";
+
     private final String name;
     private final String address;
     private final PrometheusRegistry metrics;
@@ -108,6 +110,7 @@ public final class Health {
         facts.put("address", address);
         facts.put("state", state());
         facts.put("build", Build.VERSION);
+        facts.put(CLOCK_FACT, System.currentTimeMillis());
         facts.putAll(certificates.facts());
         more.get().forEach(facts::putIfAbsent);
         cpuTotals().ifPresent(totals -> facts.put("cpu", totals));

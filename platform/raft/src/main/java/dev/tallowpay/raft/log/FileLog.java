@@ -272,6 +272,11 @@ public final class FileLog implements Storage, AutoCloseable {
         return writer.failing();
     }
 
+    /** Whether a write has neither ended nor failed for seconds. */
+    public boolean hangs() {
+        return writer.hangs();
+    }
+
     /** Changes that were not synced are dropped, as in a crash. */
     @Override
     public void close() throws IOException {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(LogWriter.class.getName());
     private static final Duration RETRY = Duration.ofMillis(100);
+    private static final Duration HUNG = Duration.ofSeconds(5);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final Path folder;
@@ -42,6 +43,8 @@ final class LogWriter implements AutoCloseable {
 
     private @Nullable FileChannel channel;
     private volatile boolean failing;
+    private volatile long writingSinceNanos;
+    private volatile boolean writing;
 
     LogWriter(Path folder, int segmentBytes, Disk disk) {
         spare = new SpareSegment(folder, segmentBytes, chores);
@@ -53,15 +56,22 @@ final class LogWriter implements AutoCloseable {
         return failing;
     }
 
+    boolean hangs() {
+        return writing && System.nanoTime() - writingSinceNanos > HUNG.toNanos();
+    }
+
     /** Runs {@code durable} on the I/O thread. */
     void write(Path file, int offset, ByteBuffer frame, Runnable durable) {
         thread.execute(() -> {
+            writingSinceNanos = System.nanoTime();
+            writing = true;
             while (!tryWrite(file, offset, frame)) {
                 if (thread.isShutdown()) {
                     return;
                 }
                 LockSupport.parkNanos(RETRY.toNanos());
             }
+            writing = false;
             durable.run();
         });
     }

@@ -89,7 +89,7 @@ public final class Parts {
         published = new PublishedChanges(feeds);
         shelves = new Shelves(rows, published, step);
         reservations = new Reservations(table, record);
-        stock = new Stock(shelves, reservations, step);
+        stock = new Stock(shelves, reservations, step, new WithheldSales());
         recounts = new Recounts(holdings, table, stock, step);
         restrictions = new Restrictions(rows, shelves, holdings, step);
         bars = new Bars(table, record);

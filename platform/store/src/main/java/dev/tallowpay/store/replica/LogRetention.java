@@ -23,12 +23,16 @@ record LogRetention(
         long own = Math.min(Math.min(applier.progress().durableIndex(), snapshots.keptAfter()), delivery.delivered());
         // A peer can start again from a snapshot, but not if this disk fills up for its sake.
         long needed = Math.min(shipped.neededAfter(), Math.min(raft.neededAfter(), snapshots.neededAfter()));
-        long spare = diskFailing() ? own : Math.min(own, needed);
+        long spare = lacksRoom() ? own : Math.min(own, needed);
         log.compact(spare, KEEP_SEGMENTS);
         log.compact(own, MAX_SEGMENTS);
     }
 
     boolean diskFailing() {
+        return lacksRoom() || log.hangs();
+    }
+
+    private boolean lacksRoom() {
         return log.failing() || snapshots.outOfRoom() || !(applier.progress().hasRoom() || applier.damaged());
     }
 }

@@ -6,6 +6,7 @@ import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.store.backup.ContinuousBackup;
 import dev.tallowpay.store.settlement.Agreement;
 import dev.tallowpay.store.trust.Trust;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -35,6 +36,7 @@ record Readout(
     Map<String, Object> status() {
         Map<String, Object> facts = summary().toMap();
         facts.putAll(applier.status());
+        addReach(facts);
         comparison.addTo(facts);
         addTrust(facts);
         if (backup.lag().compareTo(ContinuousBackup.USUAL_LAG) > 0) {
@@ -44,6 +46,18 @@ record Readout(
             facts.put("old_disk", true);
         }
         return facts;
+    }
+
+    /** What tells whether the group would commit without another replica. */
+    private void addReach(Map<String, Object> facts) {
+        facts.put("stored", raft.storedIndex());
+        List<Integer> heard = peers.answering();
+        List<Integer> unheard = raft.membership().voters().stream()
+                .filter(voter -> !heard.contains(voter))
+                .toList();
+        if (!unheard.isEmpty()) {
+            facts.put("unheard", peers.names(unheard));
+        }
     }
 
     private void addTrust(Map<String, Object> facts) {

@@ -36,6 +36,7 @@ public final class Replica implements Role {
     private final ReplicaParts parts;
     private final Closing closing;
     private final Lull lull;
+    private final Leaving leaving;
 
     private int ticksSinceUpkeep;
     private long appliedAtUpkeep;
@@ -57,6 +58,7 @@ public final class Replica implements Role {
         parts = new ReplicaParts(node, group, folder, settings, state, archive, segmentBytes, electionClock, turns);
         closing = new Closing(parts, turns, loop, electionClock);
         lull = new Lull(parts);
+        leaving = new Leaving(loop);
     }
 
     /**
@@ -116,7 +118,7 @@ public final class Replica implements Role {
 
     @Override
     public Console console() {
-        return parts.comparison.before(parts.console);
+        return leaving.before(parts.comparison.before(parts.console));
     }
 
     /** Blocks until the state is in this new folder. Not for the loop. */
@@ -215,7 +217,9 @@ public final class Replica implements Role {
 
     @Override
     public Map<String, Object> status() {
-        return parts.readout.status();
+        Map<String, Object> facts = parts.readout.status();
+        leaving.addTo(facts);
+        return facts;
     }
 
     @Override

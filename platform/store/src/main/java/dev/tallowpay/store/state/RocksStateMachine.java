@@ -26,6 +26,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -245,7 +246,9 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public Map<String, Object> status() {
-        return agreement().toMap();
+        Map<String, Object> facts = new LinkedHashMap<>(agreement().toMap());
+        opened().shard().parts().stock.withheld().addTo(facts);
+        return facts;
     }
 
     @Override

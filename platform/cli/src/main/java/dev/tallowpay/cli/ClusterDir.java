@@ -14,6 +14,7 @@ import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.remote.Outage;
 import dev.tallowpay.cluster.start.Setup;
 import dev.tallowpay.cluster.topology.Host;
+import dev.tallowpay.cluster.topology.LikelyTypos;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.cluster.topology.TopologySource;
 import dev.tallowpay.control.wire.Response;
@@ -90,6 +91,12 @@ final class ClusterDir {
 
     /** Catches up with the running cluster first, so that a file which is only out of date undoes no change. */
     Topology topology(Optional<TopologySource> named) {
+        Topology topology = upToDate(named);
+        LikelyTypos.in(topology.access()).forEach(System.err::println);
+        return topology;
+    }
+
+    private Topology upToDate(Optional<TopologySource> named) {
         if (!exists()) {
             return apart(named.map(TopologySource::topology).orElseGet(() -> Topology.load("small")));
         }

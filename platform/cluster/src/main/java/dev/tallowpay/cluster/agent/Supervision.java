@@ -14,6 +14,7 @@ import dev.tallowpay.cluster.process.StopMarks;
 import dev.tallowpay.control.node.Launcher;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Node;
+import dev.tallowpay.store.StoreRole;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,11 @@ final class Supervision {
             public Set<Integer> runningNow() {
                 look();
                 return running();
+            }
+
+            @Override
+            public int newestFormat() {
+                return StoreRole.NEWEST_FORMAT;
             }
 
             @Override

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.error.InputException;
+import dev.tallowpay.cluster.layout.TopologySpec;
+import dev.tallowpay.control.plan.Specs;
+import dev.tallowpay.control.state.Draft;
+import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.node.config.SharedSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessReaderTest {
     private static final String GOOD = """
@@ -27,6 +34,8 @@ class AccessReaderTest {
         cors_origins: ["https://shop.example", "http://localhost:3000"]
         limits: {"merchant:m1": 250, "operator:o": 0}
         """;
+
+    private static final String SIZES = "gateway: 1\npricing: 1\nledger: 1\nstore: 3\n";
 
     @TempDir
     Path dir;
@@ -67,6 +76,26 @@ class AccessReaderTest {
         assertThatThrownBy(() -> load(GOOD.replace(good, bad)))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"merchant: m1", "merchant:m1 ", "merchant:m1\u00a0", "shopper:*", "merchant:a, merchant:b"})
+    void aLimitThatIsProbablyMistypedIsNamed(String subject) throws IOException {
+        Topology topology = load(SIZES + "limits: {'%s': 0, 'merchant:corner shop': 0}".formatted(subject));
+
+        assertThat(LikelyTypos.in(topology.access())).singleElement().asString().contains('"' + subject + '"');
+    }
+
+    @Test
+    void theControlGroupTakesAllTheLimitsThatATopologyCanHave() throws IOException {
+        Topology topology = load(IntStream.range(100, 600)
+                .mapToObj(caller -> "  merchant:%s%s: 10000000\n".formatted(caller, "x".repeat(125)))
+                .collect(Collectors.joining("", SIZES + "limits:\n", "")));
+        Draft draft = new Draft(ClusterState.getDefaultInstance());
+
+        Specs.adopt(draft, TopologySpec.of(topology, topology.text(), ClusterState.getDefaultInstance(), 8000));
+
+        assertThat(SharedSettings.of(draft.edit().build()).access().limits()).hasSize(500);
     }
 
     private Topology load(String text) throws IOException {

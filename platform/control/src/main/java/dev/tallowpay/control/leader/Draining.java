@@ -16,14 +16,13 @@ record Draining(Observations heard) {
     void run(Draft draft, Request.Drain request) {
         Host host = draft.host(request.getHost())
                 .orElseThrow(() -> new RefusedException("the cluster has no host '" + request.getHost() + "'"));
-        if (host.getDrained() == request.getDrained()) {
-            return;
+        if (host.getDrained() != request.getDrained()) {
+            draft.put(host.toBuilder().setDrained(request.getDrained()));
+            draft.because(request.getDrained() ? "%s is drained" : "%s is back in service", host.getName());
         }
-        draft.put(host.toBuilder().setDrained(request.getDrained()));
         if (request.getDrained()) {
             requireOthers(draft, host.getName());
         }
-        draft.because(request.getDrained() ? "%s is drained" : "%s is back in service", host.getName());
     }
 
     private void requireOthers(Cluster cluster, String host) {

@@ -21,7 +21,7 @@ record GroupSteps(Observations heard, Absences absences) {
         } else if (staying.size() < wanted && staying.stream().allMatch(group -> isSound(draft, group))) {
             int id = draft.state().getNextGroup();
             draft.edit().setNextGroup(id + 1);
-            if (Seats.found(draft, id, heard::answers)) {
+            if (Seats.found(draft, id, heard::takesNodes)) {
                 draft.because("founding store group %s", id);
             }
         } else if (staying.size() > wanted) {

@@ -47,8 +47,12 @@ record NodeSteps(Observations heard, Absences absences) {
     private void resize(Draft draft, Tier tier) {
         TierSize size = draft.size(tier);
         int total = size.getNodes() + size.getSpare();
+        boolean surplusIsNeeded = isLeftToDrainedHosts(draft, tier);
         for (Node node : draft.nodes(tier)) {
             boolean spare = node.getIndex() >= size.getNodes();
+            if (spare && surplusIsNeeded && node.getStage() == Node.Stage.SERVING) {
+                continue;
+            }
             if (node.getIndex() >= total || (node.getStage() == Node.Stage.STARTING && isStranded(draft, node))) {
                 remove(draft, node);
             } else if (node.getSpare() != spare) {
@@ -57,12 +61,20 @@ record NodeSteps(Observations heard, Absences absences) {
             }
         }
         for (int index = draft.freeIndex(tier); index < total; index = draft.freeIndex(tier)) {
-            Optional<Host> host = new HostChooser(draft).forNode(tier, heard::answers);
+            Optional<Host> host = new HostChooser(draft).forNode(tier, heard::takesNodes);
             if (host.isEmpty()) {
                 return;
             }
             add(draft, Node.newBuilder().setTier(tier).setIndex(index).setSpare(index >= size.getNodes()), host.get());
         }
+    }
+
+    /** Whether all of the tier's nodes that are to stay in service are on drained hosts. */
+    private static boolean isLeftToDrainedHosts(Cluster cluster, Tier tier) {
+        List<Node> staying = cluster.nodes(node -> node.getTier() == tier
+                && node.getStage() == Node.Stage.SERVING
+                && node.getIndex() < cluster.size(tier).getNodes());
+        return !staying.isEmpty() && staying.stream().allMatch(cluster::isDrained);
     }
 
     /** A spare that has taken a seat is made up for, under the name of the replica that it replaced. */
@@ -80,11 +92,14 @@ record NodeSteps(Observations heard, Absences absences) {
                     .setIndex(draft.freeIndex(Tier.STORE))
                     .setSpare(true)
                     .setStage(Node.Stage.SERVING);
-            new HostChooser(draft).forSpare(heard::answers).ifPresent(host -> add(draft, spare, host));
+            new HostChooser(draft).forSpare(heard::takesNodes).ifPresent(host -> add(draft, spare, host));
         }
     }
 
-    /** Takes nodes off hosts that no longer have their tier and, during an apply, gives emptier hosts their share. */
+    /**
+     * Takes nodes off hosts that no longer have their tier, and one off drained hosts that have all of it. During an apply, it gives
+     * emptier hosts their share.
+     */
     void move(Draft draft) {
         for (Tier tier : Cluster.STATELESS_TIERS) {
             List<Node> nodes = draft.nodes(tier);
@@ -93,12 +108,13 @@ record NodeSteps(Observations heard, Absences absences) {
             }
             Map<String, Integer> loads = new HostChooser(draft).loads(tier);
             List<Host> usable =
-                    draft.hosts(tier).stream().filter(heard::answers).toList();
+                    draft.hosts(tier).stream().filter(heard::takesNodes).toList();
             for (Node node : usable.isEmpty() ? List.<Node>of() : nodes.reversed()) {
                 Host emptiest =
                         Collections.min(usable, Comparator.comparing(host -> loads.getOrDefault(host.getName(), 0)));
                 boolean uneven = loads.getOrDefault(emptiest.getName(), 0) + 1 < loads.getOrDefault(node.getHost(), 0);
-                if (!draft.isWelcome(node) || (uneven && Specs.evensOut(draft))) {
+                boolean needed = node.getIndex() == 0 && isLeftToDrainedHosts(draft, tier);
+                if (needed || !draft.isWelcome(node) || (uneven && Specs.evensOut(draft))) {
                     loads.merge(node.getHost(), -1, Integer::sum);
                     loads.merge(emptiest.getName(), 1, Integer::sum);
                     add(draft, successor(draft, node, emptiest), emptiest);

@@ -132,6 +132,10 @@ final class Observations {
         return of(host).isPresent();
     }
 
+    boolean takesNodes(Host host) {
+        return answers(host) && !host.getDrained();
+    }
+
     boolean isReady(Node node) {
         return of(node).filter(Heartbeat::getReady).isPresent();
     }

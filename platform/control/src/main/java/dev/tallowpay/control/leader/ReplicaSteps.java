@@ -86,7 +86,7 @@ record ReplicaSteps(Observations heard, Absences absences) {
                     && group.getStage() == Group.Stage.SERVING
                     && isSettled(draft, group)
                     && candidates(draft, Math.min(lacking, MAX_COPIES)).containsAll(draft.holders(group.getId()))) {
-                if (Seats.widen(draft, group, heard::answers)) {
+                if (Seats.widen(draft, group, heard::takesNodes)) {
                     draft.because("%s gets %s more replicas", Cluster.name(group.getId()), lacking);
                 }
                 return;
@@ -109,7 +109,7 @@ record ReplicaSteps(Observations heard, Absences absences) {
             Optional<Host> emptier = chooser.forNode(
                     holder.getTier(),
                     to -> loads.getOrDefault(to.getName(), 0) + 1 < loads.getOrDefault(holder.getHost(), 0)
-                            && heard.answers(to)
+                            && heard.takesNodes(to)
                             && !to.getLacksRoom()
                             && chooser.spreadsAsWell(holder, to));
             if (emptier.isPresent()) {
@@ -125,7 +125,7 @@ record ReplicaSteps(Observations heard, Absences absences) {
     }
 
     private boolean mayTake(Cluster cluster, Node holder, Host host) {
-        return heard.answers(host) && !host.equals(cluster.hostOf(holder));
+        return heard.takesNodes(host) && !host.equals(cluster.hostOf(holder));
     }
 
     /** The holders for whom so many copies may begin now: none in a storm, and none in a group without a majority. */

@@ -3,12 +3,15 @@ package dev.tallowpay.control.leader;
 import static dev.tallowpay.control.state.RefusedException.refuseIf;
 
 import dev.tallowpay.control.plan.Specs;
+import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
+import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.KeyKind;
 import dev.tallowpay.control.wire.KeyRing;
 import dev.tallowpay.control.wire.Request;
+import dev.tallowpay.control.wire.Tier;
 
 /** Checks an operator's request, and turns it into the next state. A repeat of a request changes nothing more. */
 final class Requests {
@@ -36,6 +39,12 @@ final class Requests {
             return;
         }
         Specs.adopt(draft, apply.getSpec());
+        for (Tier tier : Cluster.STATELESS_TIERS) {
+            refuseIf(
+                    draft.hosts(tier).stream().allMatch(Host::getDrained),
+                    "only drained hosts take the %s tier; run 'drain --undo' first",
+                    Cluster.label(tier));
+        }
         draft.because("took a topology");
     }
 

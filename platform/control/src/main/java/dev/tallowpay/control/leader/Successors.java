@@ -23,8 +23,8 @@ record Successors(Draft draft, Observations heard) {
         HostChooser chooser = new HostChooser(draft);
         Group group = draft.groupOf(lost);
         int seat = lost.getSeat().getNumber();
-        List<Node> spares =
-                draft.nodes(node -> node.getSpare() && node.getTier() == lost.getTier() && heard.answers(node));
+        List<Node> spares = draft.nodes(node ->
+                node.getSpare() && node.getTier() == lost.getTier() && heard.answers(node) && !draft.isDrained(node));
         Function<Host, Optional<Node>> spareOn = host -> spares.stream()
                 .filter(spare -> spare.getHost().equals(host.getName()))
                 .findFirst();
@@ -40,7 +40,7 @@ record Successors(Draft draft, Observations heard) {
                 .map(draft::hostOf)
                 .toList();
         Optional<Host> host =
-                chooser.forSeat(group, seat, near.and(heard::answers).and(other -> !failed.contains(other)));
+                chooser.forSeat(group, seat, near.and(heard::takesNodes).and(other -> !failed.contains(other)));
         host.ifPresent(chosen -> Seats.moveTo(draft, lost, chosen));
         return host.isPresent();
     }

@@ -58,8 +58,11 @@ public final class HostAgent {
     /** Call at least ten times a second. */
     public void tick() {
         if (heartbeats.isDue()) {
-            heartbeats.send(
-                    Heartbeat.newBuilder().setHost(name).setReady(true).setSharesDirectory(launcher.sharesDirectory()));
+            heartbeats.send(Heartbeat.newBuilder()
+                    .setHost(name)
+                    .setReady(true)
+                    .setNewestFormat(launcher.newestFormat())
+                    .setSharesDirectory(launcher.sharesDirectory()));
             supervise();
             offerImportedCharter();
         }

@@ -14,6 +14,9 @@ public interface Launcher {
         return running();
     }
 
+    /** The newest storage format that the nodes which it starts will know. */
+    int newestFormat();
+
     /** Whether the nodes of other hosts keep their folders in the same directory. */
     boolean sharesDirectory();
 

@@ -125,6 +125,12 @@ public final class Progress {
                 .forEach(node -> lines.add("the archive has yet to take the end of the log of "
                         + Cluster.name(node.getSeat().getGroup())));
         lines.addAll(outstanding(cluster));
+        if (!lines.isEmpty()) {
+            status.getState().getHostsList().stream()
+                    .filter(Host::getDrained)
+                    .forEach(host ->
+                            lines.add("host %s gets no new node while it is drained".formatted(host.getName())));
+        }
         return lines;
     }
 

@@ -19,7 +19,9 @@ import java.util.stream.Collectors;
 /** Checks a spec, and makes it a cluster's own. The nodes follow later, step by step. */
 public final class Specs {
     private static final int MAX_NODES = 4096;
-    private static final int MAX_SETTINGS_CHARS = 64 << 10;
+    /** Has room for limits on 500 callers with the longest ids, however they must be escaped. */
+    private static final int MAX_SETTINGS_CHARS = 256 << 10;
+
     private static final int HIGHEST_PORT = 65_535;
     private static final List<Tier> SIZED = List.of(Tier.GATEWAY, Tier.PRICING, Tier.LEDGER, Tier.STORE);
 
@@ -87,7 +89,11 @@ public final class Specs {
                         || spec.getRepairAfterMillis() > Duration.ofDays(365).toMillis(),
                 "repair_after is between %s s and a year",
                 Duration.ofNanos(SILENCE_NANOS).toSeconds());
-        refuseIf(spec.getSettings().length() > MAX_SETTINGS_CHARS, "the settings are too long");
+        refuseIf(
+                spec.getSettings().length() > MAX_SETTINGS_CHARS,
+                "the topology has %s characters, and can have %s",
+                spec.getSettings().length(),
+                MAX_SETTINGS_CHARS);
         refuseIf(spec.getHostsCount() > MAX_NODES, "a cluster has at most %s hosts", MAX_NODES);
         refuseIf(names(spec).size() < spec.getHostsCount(), "two hosts have one name");
         refuseIf(

@@ -275,6 +275,30 @@ final class ControlGroupTest {
     }
 
     @Test
+    void aSpareThatRunsAndAHostsAgentHoldTheFormatBackToo() {
+        var spec = Topologies.spec("a b c", 1, 3);
+        Topologies.size(spec, Tier.GATEWAY).setSpare(1);
+        Sim sim = Sim.of(11, spec);
+        sim.restart("gateway-1");
+        sim.world.runFor(5 * SECONDS);
+
+        sim.newestFormat = Sim.FORMAT + 1;
+        for (Node node : sim.cluster().nodes(other -> other.getTier() != Tier.CONTROL && !other.getSpare())) {
+            sim.restart(Cluster.name(node));
+            sim.world.runFor(5 * SECONDS);
+        }
+        assertThat(sim.judge.latest().getFormat()).isEqualTo(Sim.FORMAT);
+
+        sim.machine("b").staysOnTheOldRelease = true;
+        sim.kill("gateway-1");
+        sim.world.runFor(10 * SECONDS);
+        assertThat(sim.judge.latest().getFormat()).isEqualTo(Sim.FORMAT);
+
+        sim.machine("b").staysOnTheOldRelease = false;
+        sim.await("the new format", () -> sim.judge.latest().getFormat() == Sim.FORMAT + 1);
+    }
+
+    @Test
     void aLostMajorityIsRecoveredUnderANewIdentityAndALateHostIsTakenIn() {
         Sim sim = Sim.of(12, Topologies.spec("a b c", 2, 3));
         ClusterState before = sim.judge.latest();

@@ -42,6 +42,8 @@ final class Machine implements Launcher {
     boolean destroyed;
     /** It sends no envelopes, but its replicas still reach their groups. */
     boolean muted;
+
+    boolean staysOnTheOldRelease;
     /** Only what its agent says: every machine has its own volume. */
     boolean sharesDirectory;
 
@@ -114,6 +116,11 @@ final class Machine implements Launcher {
     public Set<Integer> running() {
         nodes.values().removeIf(program -> !program.isAlive());
         return new TreeSet<>(nodes.keySet());
+    }
+
+    @Override
+    public int newestFormat() {
+        return staysOnTheOldRelease ? Sim.FORMAT : sim.newestFormat;
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.SequencesQuery;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,8 +25,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,12 @@ public final class EventWaits {
 
     private static final int MOST_READERS = 10_000;
     private static final int MOST_OF_ONE_CALLER = 1_000;
+
+    /** A reader with the longest ids and a page of its own keeps a fifth of this. */
+    private static final int HEAP_FOR_A_READER = 16 << 10;
+
+    /** The longest page takes a sixteenth of this, from when it is asked for until its last reader has it. */
+    private static final int HEAP_FOR_A_PAGE = 2 << 20;
 
     /** One that waits. */
     public final class Reader {
@@ -84,7 +92,7 @@ public final class EventWaits {
         final Question question;
         final Request request;
         final Events.Builder empty;
-        final Set<Reader> readers = new LinkedHashSet<>();
+        final SequencedSet<Reader> readers = new LinkedHashSet<>();
         boolean reading;
 
         Awaited(Question question) {
@@ -93,6 +101,15 @@ public final class EventWaits {
             empty = Events.newBuilder()
                     .setNext(request.getListEvents().getAfter())
                     .setNextDigest(request.getListEvents().getAfterDigest());
+        }
+
+        /** False if nobody waits. */
+        boolean endOneWith(Reply reply) {
+            boolean any = !readers.isEmpty();
+            if (any) {
+                readers.getFirst().end(reply);
+            }
+            return any;
         }
 
         void isCompleteThrough(long timeMs) {
@@ -110,12 +127,27 @@ public final class EventWaits {
 
     private final Map<String, Integer> readersByCaller = new HashMap<>();
     private final BitSet watchedShards = new BitSet();
+    private final PageHandout handout;
+    private final long mostReaders;
+    private final long mostPagesInHand;
+
+    /** Their histories have grown, and they wait for room. */
+    private final Queue<Awaited> grown = new ArrayDeque<>();
+
+    private int pagesInHand;
     private int readers;
     private boolean ticking;
     private boolean closed;
 
     public EventWaits(Node gateway) {
+        this(gateway, Runtime.getRuntime().maxMemory());
+    }
+
+    public EventWaits(Node gateway, long heapBytes) {
         loop = gateway.loop();
+        handout = new PageHandout(loop, heapBytes);
+        mostReaders = Math.min(MOST_READERS, heapBytes / HEAP_FOR_A_READER);
+        mostPagesInHand = heapBytes / HEAP_FOR_A_PAGE;
         pricing = gateway.dependency(Tier.PRICING);
         routing = new Routing(gateway);
     }
@@ -133,8 +165,8 @@ public final class EventWaits {
             done.accept(first);
             return null;
         }
-        if (readers == MOST_READERS || readersByCaller.getOrDefault(caller, 0) == MOST_OF_ONE_CALLER) {
-            done.accept(new Reply.Refused(readers == MOST_READERS ? Cause.OVERLOADED : Cause.UNFAIR));
+        if (readers == mostReaders || readersByCaller.getOrDefault(caller, 0) == MOST_OF_ONE_CALLER) {
+            done.accept(new Reply.Refused(readers == mostReaders ? Cause.OVERLOADED : Cause.UNFAIR));
             return null;
         }
         Request page = Request.newBuilder()
@@ -204,34 +236,53 @@ public final class EventWaits {
         call(shard, writer.end().finish(), context(Deadline.after(WATCH_BUDGET, loop)), reply -> {
             watchedShards.clear(shard);
             if (reply instanceof Reply.Answer answer) {
-                compare(shard, due, answer.as(Response.parser()).getWatched());
+                compare(due, answer.as(Response.parser()).getWatched());
             }
         });
     }
 
     /** A party that has moved has no sequence there, so its page is read again too, which finds it. */
-    private void compare(int shard, List<Awaited> asked, Watched watched) {
+    private void compare(List<Awaited> asked, Watched watched) {
         for (int i = 0; i < asked.size(); i++) {
             Awaited page = asked.get(i);
             if (watched.getSequences().getSequences(i) == page.empty.getNext()) {
                 page.isCompleteThrough(watched.getCompleteThroughMs());
             } else {
-                long now = loop.nanos();
-                page.readers.stream()
-                        .map(reader -> reader.until)
-                        .max(Comparator.comparingLong(until -> until.remainingNanos(now)))
-                        .ifPresent(
-                                latest -> readAgain(shard, page, latest.earlierOf(Deadline.after(WATCH_BUDGET, loop))));
+                page.reading = true;
+                grown.add(page);
             }
+        }
+        readGrown();
+    }
+
+    private void readGrown() {
+        while (pagesInHand < mostPagesInHand && !grown.isEmpty()) {
+            Awaited page = grown.remove();
+            long now = loop.nanos();
+            page.readers.stream()
+                    .map(reader -> reader.until)
+                    .max(Comparator.comparingLong(until -> until.remainingNanos(now)))
+                    .ifPresentOrElse(
+                            latest -> readAgain(page, latest.earlierOf(Deadline.after(WATCH_BUDGET, loop))),
+                            () -> page.reading = false);
         }
     }
 
-    private void readAgain(int shard, Awaited page, Deadline deadline) {
-        page.reading = true;
-        call(shard, page.request.toByteArray(), context(deadline).withTokenKey(page.question.tokenKey), reply -> {
+    private void readAgain(Awaited page, Deadline deadline) {
+        pagesInHand++;
+        Runnable over = () -> {
             page.reading = false;
-            if (reply instanceof Reply.Answer && emptyPageIn(reply) == null) {
-                List.copyOf(page.readers).forEach(reader -> reader.end(reply));
+            pagesInHand--;
+            if (!grown.isEmpty()) {
+                loop.execute(this::readGrown);
+            }
+        };
+        int shard = routing.shardOf(page.request.getCaller());
+        call(shard, page.request.toByteArray(), context(deadline).withTokenKey(page.question.tokenKey), reply -> {
+            if (reply instanceof Reply.Answer(byte[] body) && emptyPageIn(reply) == null) {
+                handout.add(body.length, () -> page.endOneWith(reply), over);
+            } else {
+                over.run();
             }
         });
     }

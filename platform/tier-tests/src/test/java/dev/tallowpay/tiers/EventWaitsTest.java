@@ -3,9 +3,11 @@ package dev.tallowpay.tiers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.domain.Events;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
@@ -55,6 +57,32 @@ class EventWaitsTest extends Shop {
 
         assertThat(replies).hasSize(1);
         assertThat(world.served(Query.KindCase.SEQUENCES)).isLessThanOrEqualTo(2 * 31);
+    }
+
+    @Test
+    void copiesOfALongPageComeAtAPaceThatFollowsTheHeap() {
+        int heapBytes = 32 << 20;
+        EventWaits waits = new EventWaits(world.edge, heapBytes);
+        Request.Builder list = Calls.events(merchant, 0, 500);
+        Reply empty = Reply.Answer.of(
+                Response.newBuilder().setEvents(Events.getDefaultInstance()).build());
+        for (int n = 0; n < 100; n++) {
+            place(buyTea("k" + n, 1, 100));
+        }
+        settle();
+        Deadline until = Deadline.after(Duration.ofSeconds(20), world.time);
+        for (int i = 0; i < 1_000; i++) {
+            waits.await(list.build(), 1, empty, until, replies::add);
+        }
+
+        world.time.runUntil(() -> !replies.isEmpty());
+        world.time.pass(Duration.ofMillis(100));
+        assertThat(replies.size() * World.answer(replies.getFirst()).getSerializedSize())
+                .isLessThan(heapBytes / 64);
+        world.time.pass(Duration.ofSeconds(10));
+        assertThat(replies)
+                .hasSize(1_000)
+                .allMatch(reply -> World.answer(reply).getEvents().getEventsCount() == 100);
     }
 
     @Test

@@ -62,6 +62,7 @@ final class World implements AutoCloseable {
     final Network network;
     final Placement placement;
     final List<Member> pricing = new ArrayList<>();
+    final FakeNode edge;
     final List<Member> ledgers = new ArrayList<>();
     final List<Shard> shards = new ArrayList<>();
 
@@ -122,7 +123,7 @@ final class World implements AutoCloseable {
         for (int i = 0; i < pricingNodes; i++) {
             pricing.add(startPricing(i, settings));
         }
-        var edge = new FakeNode(this, slots(Tier.GATEWAY, 1).getFirst(), gateway, new PrometheusRegistry());
+        edge = new FakeNode(this, slots(Tier.GATEWAY, 1).getFirst(), gateway, new PrometheusRegistry());
         credits = new CreditWait(edge);
         waits = new EventWaits(edge);
         feed = new FeedReaders(edge);

@@ -13,8 +13,15 @@ import dev.tallowpay.rpc.Trusted;
  * @param body its {@link Request}, ready to be sent
  * @param tenant a hash of the merchant concerned, or else of the caller
  * @param lines the number of cart lines or page entries asked for; at least 1
+ * @param keptBytes what the gateway keeps for its answer, beside the body and beyond the usual
  */
-public record Attempt(Head head, byte[] body, Trace trace, long tenant, int lines, Cancellation cancellation) {
+public record Attempt(
+        Head head, byte[] body, Trace trace, long tenant, int lines, Cancellation cancellation, int keptBytes) {
+    /** An attempt whose answer needs nothing unusual. */
+    public Attempt(Head head, byte[] body, Trace trace, long tenant, int lines, Cancellation cancellation) {
+        this(head, body, trace, tenant, lines, cancellation, 0);
+    }
+
     /** An attempt whose caller never hangs up. */
     public Attempt(Head head, MessageLite request, Trace trace, long tenant, int lines) {
         this(head, request.toByteArray(), trace, tenant, lines, new Cancellation());
@@ -35,11 +42,15 @@ public record Attempt(Head head, byte[] body, Trace trace, long tenant, int line
     }
 
     public Attempt in(Trace other) {
-        return new Attempt(head, body, other, tenant, lines, cancellation);
+        return new Attempt(head, body, other, tenant, lines, cancellation, keptBytes);
     }
 
-    /** Another request on behalf of the same arrival. */
+    public Attempt keeping(int moreBytes) {
+        return new Attempt(head, body, trace, tenant, lines, cancellation, keptBytes + moreBytes);
+    }
+
+    /** Another request on behalf of the same arrival, which is kept meanwhile. */
     public Attempt asking(Head otherHead, Request other) {
-        return new Attempt(otherHead, other.toByteArray(), trace, tenant, lines, cancellation);
+        return new Attempt(otherHead, other.toByteArray(), trace, tenant, lines, cancellation, keptBytes + body.length);
     }
 }

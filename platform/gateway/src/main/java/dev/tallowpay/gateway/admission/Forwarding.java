@@ -63,6 +63,7 @@ final class Forwarding implements Job {
     private final Claim claim;
     private final Trace trace;
     private final byte[] body;
+    private final int keptBytes;
     private final Cancellation cancellation;
     private final Consumer<Verdict> done;
 
@@ -73,6 +74,7 @@ final class Forwarding implements Job {
         this.claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT, behind);
         this.trace = attempt.trace();
         this.body = attempt.body();
+        this.keptBytes = attempt.keptBytes();
         this.cancellation = attempt.cancellation();
         this.done = done;
     }
@@ -93,7 +95,7 @@ final class Forwarding implements Job {
 
     @Override
     public int bytes() {
-        return BYTES_BESIDE_BODY + body.length;
+        return BYTES_BESIDE_BODY + keptBytes + body.length;
     }
 
     @Override

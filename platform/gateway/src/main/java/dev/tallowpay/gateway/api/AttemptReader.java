@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a routed request into an attempt: whether its caller may ask, for what, and by when. */
 final class AttemptReader {
+    /** Of a subject and a request id, which its exchange keeps. */
+    private static final int USUAL_NAMES_BYTES = 96;
+
     private final Hashes hashes;
     private final Features features;
     private final OfferedCheckouts offers;
@@ -150,7 +153,8 @@ final class AttemptReader {
                 AttemptHeaders.trace(inbound, random),
                 tenant,
                 sent.lines(),
-                inbound.cancellation());
+                inbound.cancellation(),
+                Math.max(0, opened.subject().length() + requestId.length() - USUAL_NAMES_BYTES));
     }
 
     /** The fingerprint is of what was asked, whatever operation is sent for it. */

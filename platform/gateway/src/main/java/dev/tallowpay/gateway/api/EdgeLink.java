@@ -38,10 +38,14 @@ public final class EdgeLink {
         }
     }
 
-    private record Return(Executor back, Consumer<Verdict> done) implements Consumer<Verdict> {
+    private record Return(EdgeLink link, boolean ofAWrite, Consumer<Verdict> done) implements Consumer<Verdict> {
         @Override
         public void accept(Verdict verdict) {
-            back.execute(new Delivery(done, verdict));
+            if (LongAnswers.bytesOf(verdict) > 0) {
+                link.longAnswers.deliver(verdict, ofAWrite, done);
+            } else {
+                link.back.execute(new Delivery(done, verdict));
+            }
         }
     }
 
@@ -64,6 +68,7 @@ public final class EdgeLink {
     private final boolean local;
     private final Executor there;
     private final Executor back;
+    private final LongAnswers longAnswers;
     private @Nullable EventWaits waits;
     private @Nullable FeedReaders feed;
 
@@ -73,6 +78,7 @@ public final class EdgeLink {
         this.local = local;
         this.there = there;
         this.back = back;
+        this.longAnswers = new LongAnswers(back);
     }
 
     /** For the node's loop itself. */
@@ -133,7 +139,10 @@ public final class EdgeLink {
         if (local) {
             edge.submit(attempt, done);
         } else {
-            there.execute(new Submission(edge, attempt, new Return(back, done)));
+            there.execute(new Submission(
+                    edge,
+                    attempt,
+                    new Return(this, attempt.head().keyed() || attempt.head().endsDoubt(), done)));
         }
     }
 
@@ -144,7 +153,7 @@ public final class EdgeLink {
             done.accept(first);
             return;
         }
-        var end = new Return(back, done);
+        var end = new Return(this, false, done);
         there.execute(() -> {
             EventWaits.Reader reader = place.await(
                     attempt.request(),
@@ -168,7 +177,7 @@ public final class EdgeLink {
         Head head = attempt.head();
         CallContext context = CallContext.of(head.flow(), head.workDeadline(), attempt.trace())
                 .withTokenKey(head.tokenKey());
-        var end = new Return(back, done);
+        var end = new Return(this, false, done);
         there.execute(() -> attempt.cancellation()
                 .onInputEnd(place.read(
                         new Call(context, head.shard(), attempt.body()),

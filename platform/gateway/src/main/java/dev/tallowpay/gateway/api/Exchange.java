@@ -33,7 +33,9 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     /** Kept only if the answer names it. */
     String caller = "";
 
-    OfferBodies.@Nullable Draft draft;
+    @Nullable
+    WaitingOffer offer;
+
     Crowds.@Nullable Crowd crowd;
     Sampler.@Nullable Sample sample;
 
@@ -54,8 +56,13 @@ final class Exchange implements Consumer<Verdict>, Runnable {
         this.respond = respond;
     }
 
+    /** A long answer skips the stages, where no limit would count it. */
     @Override
     public void accept(Verdict verdict) {
+        if (LongAnswers.bytesOf(verdict) > 0) {
+            end(take(verdict));
+            return;
+        }
         heard = verdict;
         parts.stages().add(Stage.WORDING, this);
     }
@@ -63,31 +70,31 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     @Override
     public void run() {
         if (worded == null) {
-            take(requireNonNull(heard));
+            worded = take(requireNonNull(heard));
+            parts.stages().add(Stage.ANSWER, this);
         } else {
             end(worded);
         }
     }
 
-    private void take(Verdict verdict) {
+    private Outbound take(Verdict verdict) {
         parts.edge().triage().heard(verdict);
         if (!stale) {
             parts.crowds().ended(requireNonNull(route).flow, crowd, verdict);
         }
-        worded = word(verdict);
-        parts.stages().add(Stage.ANSWER, this);
+        return word(verdict);
     }
 
     /** A write that came in time is told its own result, however late. Only a removal's has more than that. */
-    Outbound word(Verdict verdict) {
+    private Outbound word(Verdict verdict) {
         boolean showsAccount = !effect.writes() || route == Route.REMOVE_FROM_CART;
         Problem ended = showsAccount && verdict.reply() instanceof Reply.Answer ? endOfToken() : null;
         if (ended != null) {
             return parts.answers().withheld(ended, effect);
         }
-        return draft == null
+        return offer == null
                 ? parts.answers().to(verdict, caller, effect)
-                : parts.offers().answer(draft, verdict);
+                : parts.offers().answer(offer.draft(), verdict);
     }
 
     /** Null if it is still good. */
@@ -110,13 +117,26 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     }
 
     /** A revocation ends the wait as if the caller had given it up, and {@link #word} then refuses. */
-    RevocationCopy.Watch watchToken(Attempt attempt) {
+    private RevocationCopy.Watch watchToken(Attempt attempt) {
         Valid valid = requireNonNull(token);
         return parts.revocations().watch(valid.subject(), valid.issuedAtS(), attempt.cancellation()::endInput);
     }
 
+    /** Its callback is made here, where it cannot keep the request's headers and body while it waits. */
+    void poll(Attempt attempt, Deadline until) {
+        parts.edge().submit(attempt, first -> awaitEvents(attempt, first, until));
+    }
+
+    void readFeed(Attempt attempt, Deadline until) {
+        RevocationCopy.Watch watch = watchToken(attempt);
+        parts.edge().readFeed(attempt, until, verdict -> {
+            watch.end();
+            endUntimed(word(verdict));
+        });
+    }
+
     /** The wait is no latency, so the request is timed up to its first page. */
-    void awaitEvents(Attempt attempt, Verdict first, Deadline until) {
+    private void awaitEvents(Attempt attempt, Verdict first, Deadline until) {
         long tookNanos = parts.clock().nanos() - startedAt;
         parts.edge().triage().heard(first);
         if (sample != null) {
@@ -141,7 +161,7 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     }
 
     /** For the feed, whose waits are no latency. */
-    void endUntimed(Outbound answer) {
+    private void endUntimed(Outbound answer) {
         parts.metrics().count(route, answer.status());
         if (sample != null) {
             sample.answered(answer.status(), 0);

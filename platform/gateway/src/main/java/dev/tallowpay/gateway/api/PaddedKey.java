@@ -19,17 +19,18 @@ final class PaddedKey {
     private PaddedKey() {}
 
     static void submit(EdgeLink edge, Attempt write, String padded, Consumer<Verdict> done) {
-        Request bare = write.request();
         Runnable asBare = () -> edge.submit(write, done);
         Runnable asPadded = () -> edge.submit(
-                write.asking(write.head(), bare.toBuilder().setKey(padded).build()), done);
+                write.asking(
+                        write.head(), write.request().toBuilder().setKey(padded).build()),
+                done);
         lookUp(edge, write, padded, done, state -> {
             if (state == KeyState.KEY_STATE_NOT_APPLIED) {
                 // The quoted spelling may have been closed after this write was applied without its spaces.
                 lookUp(
                         edge,
                         write,
-                        bare.getKey(),
+                        write.request().getKey(),
                         done,
                         other -> (other == KeyState.KEY_STATE_APPLIED ? asBare : asPadded).run());
             } else {

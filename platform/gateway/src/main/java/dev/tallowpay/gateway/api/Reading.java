@@ -3,7 +3,6 @@ package dev.tallowpay.gateway.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
-import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.api.Stages.Stage;
@@ -136,8 +135,7 @@ final class Reading implements Consumer<Check>, Runnable {
         Route route = target.route();
         exchange.caller = route.flow == Flow.ACCOUNT ? opened.subject() : "";
         exchange.tellsClock = Began.needsClock(opened.head());
-        exchange.draft = opened.draft();
-        if (exchange.draft != null) {
+        if (opened.draft() != null) {
             parts.features().require(Features.MARKETPLACE, "offers");
         }
         if (route == Route.READ_FEED) {
@@ -156,9 +154,14 @@ final class Reading implements Consumer<Check>, Runnable {
         Route route = target.route();
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
         Duration wait = route.waits() ? Paging.longestWait(opened.target()) : Duration.ZERO;
+        OfferBodies.Draft draft = opened.draft();
         if (wait.isPositive()) {
             Deadline until = LongPolls.end(request, wait, opened.head().deadline(), exchange.tokenEnds());
-            parts.edge().submit(attempt, first -> exchange.awaitEvents(attempt, first, until));
+            exchange.poll(attempt, until);
+        } else if (draft != null) {
+            WaitingOffer offer = new WaitingOffer(draft, attempt);
+            exchange.offer = offer;
+            parts.edge().submit(attempt.keeping(offer.heapBytes()), exchange);
         } else if (padded == null) {
             parts.edge().submit(attempt, exchange);
         } else {
@@ -171,11 +174,7 @@ final class Reading implements Consumer<Check>, Runnable {
         Duration wait = Paging.longestWait(opened.target());
         parts.features().require(Features.MARKETPLACE, "the feed");
         Deadline until = LongPolls.end(opened.inbound(), wait, opened.head().deadline(), exchange.tokenEnds());
-        RevocationCopy.Watch watch = exchange.watchToken(attempt);
-        parts.edge().readFeed(attempt, until, verdict -> {
-            watch.end();
-            exchange.endUntimed(exchange.word(verdict));
-        });
+        exchange.readFeed(attempt, until);
     }
 
     /** What else is wrong with a request is told only to a caller who is known. */

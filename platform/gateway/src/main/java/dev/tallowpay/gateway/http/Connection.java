@@ -377,6 +377,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (context != null) {
             context.close();
         }
+        if (session != null) {
+            session.discardAnswers();
+        }
     }
 
     boolean idle() {

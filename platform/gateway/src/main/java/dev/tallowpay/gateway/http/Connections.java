@@ -224,7 +224,7 @@ final class Connections {
             return;
         }
         // A dropped connection gives its memory back later in the turn, and nobody else should pay for it.
-        if (open.stream().mapToLong(Connection::heldBytes).sum() > limits.heldBytes()) {
+        while (open.stream().mapToLong(Connection::heldBytes).sum() > limits.heldBytes()) {
             drop(Collections.max(open, Comparator.comparingLong(Connection::heldBytes)), Drop.TOO_MUCH_HELD);
         }
     }

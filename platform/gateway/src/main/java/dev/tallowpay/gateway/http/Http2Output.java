@@ -90,7 +90,7 @@ final class Http2Output {
         Frames.headers(frames(), stream.id, fields(answer), stream.headOnly);
         if (stream.headOnly || send(stream, answer.body())) {
             onSent.accept(stream);
-        } else {
+        } else if (context.channel().isOpen()) {
             stream.body = answer.body();
             heldBack.add(stream);
             connection.owe(answer.body().length);
@@ -124,6 +124,10 @@ final class Http2Output {
             connection.settle(stream.body.length);
             stream.body = null;
         }
+    }
+
+    void forgetAll() {
+        List.copyOf(heldBack).forEach(this::forget);
     }
 
     void setInitialStreamWindow(int bytes) {

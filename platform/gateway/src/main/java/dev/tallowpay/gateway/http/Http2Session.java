@@ -361,6 +361,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     @Override
+    public void discardAnswers() {
+        if (requests != null) {
+            output().forgetAll();
+        }
+    }
+
+    @Override
     public void beforeFlush() {
         output().write();
         if (closing && requests().none()) {

@@ -10,6 +10,9 @@ interface Session {
     /** The last chance to write what has gathered in this turn. */
     default void beforeFlush() {}
 
+    /** The socket has been closed, which the pipeline hears only after whatever else this turn has to do. */
+    default void discardAnswers() {}
+
     /** Gives up on requests that began in or before this sweep and are still incomplete. */
     void abandonRequestsFrom(long sweep);
 

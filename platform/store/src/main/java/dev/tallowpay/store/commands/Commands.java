@@ -42,12 +42,14 @@ public final class Commands {
     private final Parts parts;
     private final Step step;
     private final Holdings holdings;
+    private final Bindings bindings;
     private boolean appliedAWrite;
 
     public Commands(Parts parts) {
         this.parts = parts;
         step = parts.step;
         holdings = parts.holdings;
+        bindings = new Bindings(parts.bars, parts.fences, parts.reprieves, step);
     }
 
     /** Of the last entry. */
@@ -198,12 +200,11 @@ public final class Commands {
         }
     }
 
-    /** Slots are frozen before they are granted, so they take along every bar that was answered for them. */
     private MoveAnswer move(MoveStep move, boolean answered) {
         MoveAnswer.Builder answer = parts.moves.make(move, answered, parts.links.lostHistory()).toBuilder();
-        parts.bars.raiseAll(Math.min(move.getTake().getBarredBeforeMs(), step.timeMs()));
-        if (!answer.getShipment().getGranted().isEmpty()) {
-            answer.getShipmentBuilder().setBarredBeforeMs(parts.bars.latestMs());
+        bindings.takeFrom(move.getTake());
+        if (answer.hasShipment()) {
+            answer.setShipment(bindings.addTo(answer.getShipment()));
         }
         return answer.build();
     }

@@ -24,6 +24,10 @@ public record Fences(Rows rows, Notices notices, GroupRecord.Builder group) {
                                         .getThrough());
     }
 
+    long allStoppedThrough() {
+        return group.getFencedThrough();
+    }
+
     /** Reservations that their merchant's shard has lost cannot be fenced by name. */
     void stopAllThrough(long reservation) {
         group.setFencedThrough(Math.max(group.getFencedThrough(), reservation));

@@ -2,18 +2,23 @@ package dev.tallowpay.store.commands;
 
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Grace;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.MerchantRecord;
 import dev.tallowpay.store.api.v4.Reprieve;
+import dev.tallowpay.store.api.v4.SlotsGrace;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.rows.Rows;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Puts off the expiry of the open holds of merchants whom an outage of the archive has kept from acting. */
 public record Reprieves(Rows rows, Holdings holdings, GroupRecord.Builder group) {
@@ -52,7 +57,47 @@ public record Reprieves(Rows rows, Holdings holdings, GroupRecord.Builder group)
 
     long dueMs(byte[] merchant, HoldRecord hold) {
         Grace own = rows.get(MerchantRecord.parser(), rowOf(merchant)).getGrace();
-        return Math.max(hold.getExpiresMs(), Math.max(endFor(hold, own), endFor(hold, group.getGrace())));
+        long dueMs = Math.max(hold.getExpiresMs(), Math.max(endFor(hold, own), endFor(hold, group.getGrace())));
+        for (SlotsGrace brought : group.getBroughtGracesList()) {
+            long endMs = endFor(hold, brought.getGrace());
+            if (endMs > dueMs && Slots.parse(brought.getSlots()).contains(StorageKeys.slot(merchant))) {
+                dueMs = endMs;
+            }
+        }
+        return dueMs;
+    }
+
+    /** What these slots take along. A merchant's own grace is a row, and moves as such. */
+    List<SlotsGrace> inForceFor(Slots slots) {
+        SlotsGrace all = SlotsGrace.newBuilder()
+                .setSlots(slots.toBytes())
+                .setGrace(group.getGrace())
+                .build();
+        return inForce(Stream.concat(Stream.of(all), group.getBroughtGracesList().stream()), slots);
+    }
+
+    /** For slots that have come. The holds that were here already gain nothing. */
+    void adopt(List<SlotsGrace> graces) {
+        if (!graces.isEmpty()) {
+            List<SlotsGrace> kept =
+                    inForce(Stream.concat(group.getBroughtGracesList().stream(), graces.stream()), holdings.held());
+            group.clearBroughtGraces().addAllBroughtGraces(kept);
+        }
+    }
+
+    /** Each grace once, for those of its slots that are among these. */
+    private List<SlotsGrace> inForce(Stream<SlotsGrace> graces, Slots among) {
+        Map<Grace, Slots> slotsOf = new LinkedHashMap<>();
+        graces.filter(each -> endOf(each.getGrace()) > group.getTimeMs())
+                .forEach(each -> slotsOf.merge(
+                        each.getGrace(), Slots.parse(each.getSlots()).within(among), Slots::plus));
+        return slotsOf.entrySet().stream()
+                .filter(each -> !each.getValue().isEmpty())
+                .map(each -> SlotsGrace.newBuilder()
+                        .setSlots(each.getValue().toBytes())
+                        .setGrace(each.getKey())
+                        .build())
+                .toList();
     }
 
     private static long endFor(HoldRecord hold, Grace grace) {

@@ -50,6 +50,12 @@ public final class KnownCommands {
     /** From this one on, a segment also ends by the size of its items, which have their owners' names. */
     public static final int ITEM_BYTES_FORMAT = 8;
 
+    /** From this one on, no command inherits from an earlier entry, and digests cover all of the group's own state. */
+    public static final int REPLAY_FORMAT = 8;
+
+    /** From this one on, slots take along their group's grace and its fence for all reservations. */
+    public static final int BINDINGS_FORMAT = 8;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 8;
 
@@ -151,6 +157,9 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_8 = """
+            Shipment 14 15
+            SlotsGrace 1 2
+            Grace 1 2
             """;
 
     public static final KnownCommands OF_THIS_BUILD =

@@ -29,7 +29,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An owner's whole history, for the applying thread: what is sealed, and what is recent. Owners are given by their keys. */
+/**
+ * An owner's whole history, for the applying thread: what is sealed, and what is recent. Owners are given by their keys.
+ *
+ * <p>A replica that is catching up has more segments in memory than its leader had. So a command sees what was logged with it, and
+ * only the segments that every replica has.
+ */
 public final class Past {
     private static final long POLL_NANOS = 200_000;
 
@@ -37,23 +42,39 @@ public final class Past {
     private final RecentHistory recent;
     private final Holdings holdings;
 
+    /** Every replica has the segments from this one on, until the present entry ends. */
+    private long sharedFrom;
+
+    /** Look-ups leave out the segments before this one. */
+    private long readFrom;
+
     public Past(History history, RecentHistory recent, Holdings holdings) {
         this.history = history;
         this.recent = recent;
         this.holdings = holdings;
     }
 
+    public void beginEntry() {
+        sharedFrom = recent.neededFrom();
+    }
+
+    /** Queries ask this replica's own {@link History}, which may be behind. So they need all segments. */
+    public void endEntry() {
+        readFrom = 0;
+    }
+
     /**
-     * Whether what the leader has logged with a command is all that sealed history has for it.
+     * Whether what the leader has logged with a command stands for all sealed history. Ask before any look-up for that command.
      *
      * @throws NotHere if the leader has searched too early for a slot that has just arrived
      */
     public boolean isSearched(byte[] owner, OptionalLong searchedBefore) {
-        if (searchedBefore.isEmpty()) {
-            return false;
+        if (searchedBefore.isPresent()) {
+            requireArrived(owner, searchedBefore.getAsLong());
         }
-        requireArrived(owner, searchedBefore.getAsLong());
-        return searchedBefore.getAsLong() >= recent.oldest();
+        boolean searched = searchedBefore.orElse(-1) >= sharedFrom;
+        readFrom = searched ? sharedFrom : 0;
+        return searched;
     }
 
     /** The same by this replica's own search. That waits for the disk, so a leader leaves no command to it. */
@@ -208,6 +229,6 @@ public final class Past {
 
     /** Earlier ones may have entries from the last time that the slot was here. */
     private List<Segment> segmentsOf(byte[] owner) {
-        return recent.from(holdings.arrivedBefore(StorageKeys.slot(owner)));
+        return recent.from(Math.max(readFrom, holdings.arrivedBefore(StorageKeys.slot(owner))));
     }
 }

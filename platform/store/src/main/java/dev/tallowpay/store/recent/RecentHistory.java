@@ -239,8 +239,13 @@ public final class RecentHistory implements Unloading.Sealing {
                 .toList();
     }
 
+    /** Every replica has the segments from this one on. Only the log changes it. */
+    long neededFrom() {
+        return neededFrom;
+    }
+
     /** The number of the oldest segment that is here. */
-    long oldest() {
+    private long oldest() {
         return group.getOpenSegment() - segments.size() + 1;
     }
 

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.requests;
 
 import dev.tallowpay.store.api.v4.GroupRecord;
+import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.table.StorageKeys;
 
 /** The times of the log entry that is being applied, and what its present command brings along. */
 public final class Step {
@@ -10,6 +12,18 @@ public final class Step {
 
     public Step(GroupRecord.Builder record) {
         this.record = record;
+    }
+
+    /**
+     * A command that brings no epoch or credit must not get those of an earlier entry, which a replica forgets when it starts.
+     *
+     * @param checksum of the entry, so that no other history comes to the same epoch
+     */
+    public void beginEntry(int checksum) {
+        if (format() >= KnownCommands.REPLAY_FORMAT) {
+            epoch = (StorageKeys.spread(checksum) + record.getAppliedIndex()) | 1;
+            takeLastOpeningCredit();
+        }
     }
 
     /** The group's time, in Unix milliseconds. */

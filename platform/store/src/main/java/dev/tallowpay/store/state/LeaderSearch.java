@@ -3,6 +3,8 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Request;
@@ -34,6 +36,11 @@ final class LeaderSearch {
                     .span(Request.RECALLED_FIELD_NUMBER, recalled);
         }
     }
+
+    /** In the place of a sale that was not fetched. It shows that the order exists, in every format. */
+    private static final Event SOME_SALE = Event.newBuilder()
+            .setEntry(Entry.newBuilder().setKind(Entry.Kind.ORDER))
+            .build();
 
     private final Parts parts;
     private final RecentHistory recent;
@@ -146,14 +153,18 @@ final class LeaderSearch {
         return new Prepared.Ready(logged.build().toByteArray(), false);
     }
 
-    /** An open hold has all that its capture or void needs, so neither waits for the archive to give its sale. */
+    /**
+     * An open hold has all that its capture, void or funding needs, so none waits for the archive to give its sale. If the hold
+     * has ended by the time that the command is applied, it is enough to know that there was one.
+     */
     private Recalled recall(Command command) {
         try {
             return parts.recall.of(command);
         } catch (NotInMemory e) {
             Write write = command.getWrite();
             if (e.needsArchive() && parts.openHolds.mayEndOne(write)) {
-                return parts.recall.key(write.getOwner(), write.getKey().getText());
+                Recalled key = parts.recall.key(write.getOwner(), write.getKey().getText());
+                return key.toBuilder().addOrder(SOME_SALE).build();
             }
             throw e;
         }

@@ -77,7 +77,10 @@ final class Shard implements AutoCloseable {
         parts.links.beginEntry(entry.term());
         parts.published.beginEntry(entry.index(), entry.term(), entry.logTimeMillis());
         parts.moves.departures().beginEntry(entry.term());
+        parts.step.beginEntry(entry.checksum());
+        parts.past.beginEntry();
         List<byte[]> answers = commands.run(entry.commands(), entry.checkouts(), answer, between);
+        parts.past.endEntry();
         if (answer) {
             storage.recent().readyForReads();
         }

@@ -6,6 +6,7 @@ import dev.tallowpay.store.digest.wire.Digest;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 
@@ -18,13 +19,10 @@ public final class Sums {
     private final MessageDigest sha256 = Names.newSha256();
     private final ByteBuffer numbers = ByteBuffer.allocate(Long.BYTES);
 
+    /** A part that a later format added is left out unless it has an item. */
     public Sums() {
 
-        for (Digest.Part part : Digest.Part.values()) {
-            if (part != Digest.Part.EFFECTS && part != Digest.Part.UNRECOGNIZED) {
-                sums.put(part, 0L);
-            }
-        }
+        EnumSet.range(Digest.Part.BALANCES, Digest.Part.SETTLEMENT).forEach(part -> sums.put(part, 0L));
     }
 
     public void add(Digest.Part part, byte[] name, long number, ByteString... contents) {

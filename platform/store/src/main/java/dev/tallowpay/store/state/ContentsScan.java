@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.HoldingsRecord;
 import dev.tallowpay.store.digest.Scan;
 import dev.tallowpay.store.digest.Sums;
 import dev.tallowpay.store.digest.wire.Digest;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.moves.Imports;
 import dev.tallowpay.store.moves.ShardId;
@@ -32,10 +35,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads back the table and the open segment that a flush has left on disk, for its digests. Sealed history counts by the sum in the group's record. */
 record ContentsScan(ShardId id, Path checkpoint) implements Scan {
     private static final MemoryBudget MEMORY = MemoryBudget.forHeap(32 << 20);
+
+    /** The group's rows that count in another way, and the hashes, of which each replica has its own. */
+    private static final List<Span> LEFT_OUT = Stream.of(
+                    StorageKeys.SHARD,
+                    StorageKeys.CHANGES,
+                    StorageKeys.EXPIRIES,
+                    StorageKeys.OUTBOXES,
+                    StorageKeys.DUE_HOLDS,
+                    StorageKeys.KEY_HASHES)
+            .map(Span::of)
+            .toList();
 
     /** On the flushing thread, between two flushes. */
     static ContentsScan hold(ShardId id, Database database, Path live, Path checkpoint) throws IOException {
@@ -70,6 +85,9 @@ record ContentsScan(ShardId id, Path checkpoint) implements Scan {
                             .map(checkpoint::resolve)
                             .toList()));
             addSettlement(sums, table, record, step);
+            if (record.getFormat() >= KnownCommands.REPLAY_FORMAT) {
+                addGroup(sums, table, record, step);
+            }
             List<byte[]> buckets = new ArrayList<>(StorageKeys.bucketsOf(RowKind.values()));
             buckets.add(StorageKeys.DUE_HOLDS);
             database.scanUncached(buckets, (key, value) -> {
@@ -115,16 +133,44 @@ record ContentsScan(ShardId id, Path checkpoint) implements Scan {
                     link.sent().sequence(),
                     link.recollection().toByteString(),
                     Imports.latestFrom(other, table).toByteString());
-            Feed outbox = feeds.open(StorageKeys.outbox(other));
-            for (long sequence = outbox.trimmedThrough(); sequence < outbox.length(); ) {
-                List<ByteString> sends = outbox.read(sequence, StoreLimits.PAGE_ITEMS);
-                for (ByteString send : sends) {
-                    step.run();
-                    sums.add(part, StorageKeys.outbox(other), ++sequence, send);
-                }
-                if (sends.isEmpty()) {
-                    break;
-                }
+            addFeed(sums, part, StorageKeys.outbox(other), feeds, step);
+        }
+    }
+
+    /** Whatever is not left out here counts, so new state needs no line of its own. */
+    private static void addGroup(Sums sums, Table table, GroupRecord record, Runnable step) {
+        Digest.Part part = Digest.Part.GROUP;
+        GroupRecord shared = record.toBuilder()
+                .clearHistorySum()
+                .clearHistory()
+                .clearOpenParts()
+                .clearSealedParts()
+                .clearRowHashes()
+                .build();
+        sums.add(part, StorageKeys.SHARD, 0, shared.toByteString());
+        ShardFeeds feeds = new ShardFeeds(table);
+        addFeed(sums, part, StorageKeys.CHANGES, feeds, step);
+        addFeed(sums, part, StorageKeys.EXPIRIES, feeds, step);
+        table.database().scanUncached(StorageKeys.bucketsOf(Placement.SLOTS), (key, value) -> {
+            step.run();
+            if (LEFT_OUT.stream().noneMatch(prefix -> Span.of(key).startsWith(prefix))) {
+                sums.add(part, key, 0, UnsafeByteOperations.unsafeWrap(value));
+            }
+            return true;
+        });
+    }
+
+    /** Replicas cut a feed into chunks at different places, so it counts by its entries. */
+    private static void addFeed(Sums sums, Digest.Part part, byte[] key, ShardFeeds feeds, Runnable step) {
+        Feed feed = feeds.open(key);
+        for (long position = feed.trimmedThrough(); position < feed.length(); ) {
+            List<ByteString> entries = feed.read(position, StoreLimits.PAGE_ITEMS);
+            for (ByteString entry : entries) {
+                step.run();
+                sums.add(part, key, ++position, entry);
+            }
+            if (entries.isEmpty()) {
+                break;
             }
         }
     }

@@ -34,6 +34,9 @@ public final class StorageKeys {
     public static final byte[] BARS = ofShard('b', 0);
     public static final byte[] REVOCATIONS = ofShard('v', 0);
 
+    /** What the keys of every {@link #outbox} begin with. */
+    public static final byte[] OUTBOXES = Arrays.copyOf(outbox(0), KIND_AT + 2);
+
     /** The holds by the time at which they expire. It is scanned, so it has a bucket to itself. */
     public static final byte[] DUE_HOLDS = bucketOf(Placement.SLOTS, RowKind.HOLD);
 

@@ -18,13 +18,13 @@ import dev.tallowpay.store.digest.wire.Digest.Part;
 import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
-import dev.tallowpay.store.table.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,7 +51,22 @@ class DigestTest {
                         "a record that does not parse",
                         root -> Plants.inTable(root, table -> table.put(cart, new byte[] {-1})),
                         Part.ROWS),
-                plant("another history", root -> Plants.inTable(root, DigestTest::otherHistory), Part.FEEDS),
+                plant("a bar", root -> putIn(root, StorageKeys.chunk(StorageKeys.BARS, 7)), Part.GROUP),
+                plant(
+                        "a revocation's number",
+                        root -> putIn(root, StorageKeys.chunk(StorageKeys.REVOCATIONS, 7)),
+                        Part.GROUP),
+                plant(
+                        "a key that never expires",
+                        root -> Plants.inTable(root, table -> table.delete(StorageKeys.EXPIRIES)),
+                        Part.GROUP),
+                plant(
+                        "a grace",
+                        root -> inRecord(
+                                root, record -> record.getGraceBuilder().setGrantedMs(1)),
+                        Part.GROUP),
+                plant("a fence", root -> inRecord(root, record -> record.setFencedThrough(1)), Part.GROUP),
+                plant("another history", root -> inRecord(root, record -> record.setHistorySum(1)), Part.FEEDS),
                 plant(
                         "a lost outbox",
                         root -> Plants.inTable(root, table -> table.delete(StorageKeys.outbox(1))),
@@ -114,13 +129,16 @@ class DigestTest {
         assertThat(digests).hasSameSizeAs(variants).doesNotHaveDuplicates();
     }
 
-    private static void otherHistory(Table table) {
-        table.put(
-                StorageKeys.SHARD,
-                Records.parse(GroupRecord.parser(), table, StorageKeys.SHARD).toBuilder()
-                        .setHistorySum(1)
-                        .build()
-                        .toByteArray());
+    private static void putIn(Path root, byte[] key) throws IOException {
+        Plants.inTable(root, table -> table.put(key, new byte[Long.BYTES]));
+    }
+
+    private static void inRecord(Path root, Consumer<GroupRecord.Builder> change) throws IOException {
+        Plants.inTable(root, table -> {
+            GroupRecord.Builder record = Records.parse(GroupRecord.parser(), table, StorageKeys.SHARD).toBuilder();
+            change.accept(record);
+            table.put(StorageKeys.SHARD, record.build().toByteArray());
+        });
     }
 
     @Test

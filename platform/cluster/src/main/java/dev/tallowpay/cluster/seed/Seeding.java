@@ -22,6 +22,8 @@ import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.config.KeyFiles;
+import dev.tallowpay.store.archive.ArchiveSettings;
+import dev.tallowpay.store.archive.MountedFolder;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.LineageFile;
 import java.io.IOException;
@@ -120,8 +122,13 @@ public final class Seeding implements AutoCloseable {
     }
 
     public void finish() throws IOException {
+        Optional<ArchiveSettings> archive = ArchiveSettings.of(cluster.view());
         for (Slot store : stores()) {
             Folders.delete(downloads(store));
+            if (archive.isPresent()) {
+                MountedFolder.inherit(
+                        archive.get().location(), cluster.view().getOrigin().getCluster(), data(store));
+            }
         }
         Manifest.write(cluster);
         Files.delete(folder.restoring());

@@ -31,7 +31,7 @@ public final class MountedFolder implements ObjectStore {
 
     private MountedFolder(ArchiveLocation location, long cluster, @Nullable Path memory) {
         store = location.open();
-        sign = HexFormat.of().toHexDigits(cluster) + "/mounted";
+        sign = signOf(cluster);
         signFile = Path.of(location.url(), sign);
         this.memory = memory;
     }
@@ -48,6 +48,22 @@ public final class MountedFolder implements ObjectStore {
         return location.isFolder() ? new MountedFolder(location, cluster, null) : location.open();
     }
 
+    /**
+     * For a restored replica, which has never seen the folder. If the cluster that it comes from has signed there, it will sign only
+     * beside that one. This only reads the archive.
+     */
+    public static void inherit(ArchiveLocation location, long origin, DataFolder replica) throws IOException {
+        if (location.isFolder() && location.hasValidPath() && Files.exists(Path.of(location.url(), signOf(origin)))) {
+            try (var origins = new MountedFolder(location, origin, replica.archiveSign())) {
+                origins.leaveSigningToOthers();
+            }
+        }
+    }
+
+    private static String signOf(long cluster) {
+        return HexFormat.of().toHexDigits(cluster) + "/mounted";
+    }
+
     void leaveSigningToOthers() throws IOException {
         Folders.replace(Objects.requireNonNull(memory), note());
     }
@@ -61,6 +77,14 @@ public final class MountedFolder implements ObjectStore {
         if (!remembered
                 && memory != null
                 && (Files.notExists(memory) || !Arrays.equals(Files.readAllBytes(memory), note))) {
+            if (Files.exists(memory) && Files.notExists(signFile)) {
+                Path earlier = Path.of(Files.readString(memory));
+                if (signFile.resolve("../..")
+                        .normalize()
+                        .equals(earlier.resolve("../..").normalize())) {
+                    require(earlier);
+                }
+            }
             store.putOnce(sign, new byte[0]);
             Folders.replace(memory, note);
         }
@@ -108,11 +132,15 @@ public final class MountedFolder implements ObjectStore {
 
     private ObjectStore mounted() throws IOException {
         signOnce();
-        if (Files.notExists(signFile)) {
+        require(signFile);
+        return store;
+    }
+
+    private static void require(Path sign) throws IOException {
+        if (Files.notExists(sign)) {
             throw new IOException(
                     "the archive is not mounted, since %s is missing. If the archive is lost for good, create that file to go on without what it had"
-                            .formatted(signFile));
+                            .formatted(sign));
         }
-        return store;
     }
 }

@@ -253,6 +253,11 @@ final class ReplicaParts {
         }
 
         @Override
+        public Position logBase() {
+            return log.base();
+        }
+
+        @Override
         public Position logEnd() {
             return log.last();
         }

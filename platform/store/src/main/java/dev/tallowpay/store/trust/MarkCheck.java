@@ -8,6 +8,7 @@ import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class MarkCheck {
     private final Raft raft;
     private final Watermark watermark;
+    private final Supplier<Position> logBase;
     private final ArchivedMarks archive;
     private final RandomGenerator random;
 
@@ -26,7 +28,9 @@ public final class MarkCheck {
     private @Nullable Confirmation confirmation;
     private boolean archiveAwaited;
 
-    MarkCheck(Raft raft, Watermark watermark, ArchivedMarks archive, RandomGenerator random) {
+    MarkCheck(
+            Raft raft, Watermark watermark, Supplier<Position> logBase, ArchivedMarks archive, RandomGenerator random) {
+        this.logBase = logBase;
         this.random = random;
         this.archive = archive;
         this.raft = raft;
@@ -99,11 +103,17 @@ public final class MarkCheck {
                 && archive.isUnread(askedInTerm);
     }
 
-    /** A group without a mark has yet to begin. But a history that was given up may have used its number. */
-    private static boolean mayHaveGoneBack(Confirmation word) {
-        return word.getMark().getIndex() > 0
-                ? word.getMarkFromDisk()
-                : ForgottenTerms.acceptedBetween(0, word.getLatestTerm());
+    /**
+     * A group that has data may have no mark, as after a restore. Any other without one has yet to begin, but a history that was
+     * given up may have used its number.
+     */
+    private boolean mayHaveGoneBack(Confirmation word) {
+        boolean hasBegun = word.getMark().getIndex() > 0 || (word.getLatestTerm() == 0 && hasData());
+        return hasBegun ? word.getMarkFromDisk() : ForgottenTerms.acceptedBetween(0, word.getLatestTerm());
+    }
+
+    private boolean hasData() {
+        return watermark.ofLog().index() > 0 || logBase.get().index() > 0;
     }
 
     boolean archiveIsOutOfReach() {

@@ -17,6 +17,9 @@ import java.util.random.RandomGenerator;
 public final class Trust {
     /** What the rest of the replica knows. */
     public interface Host {
+        /** Only the state has the entries through this one. */
+        Position logBase();
+
         Position logEnd();
 
         /** Whether this replica leads, and has applied all that earlier leaders wrote. */
@@ -62,7 +65,7 @@ public final class Trust {
         this.raft = raft;
         this.watermark = watermark;
         this.host = host;
-        markCheck = new MarkCheck(raft, watermark, archive, random);
+        markCheck = new MarkCheck(raft, watermark, host::logBase, archive, random);
         restarts = new Restarts(self, random.nextLong() | 1);
         forgottenTerms = new ForgottenTerms(raft, self, watermark);
         raft.keepOpeningAfter(watermark::termBeforeEvidence);

@@ -67,6 +67,22 @@ class MountedFolderTest {
         assertThat(store.putOnce("a/b", CONTENTS)).isTrue();
     }
 
+    @Test
+    void aRestoredReplicaSignsOnlyBesideTheClusterThatItComesFrom() throws IOException {
+        var restored = new DataFolder(Files.createDirectory(dir.resolve("restored")), new Seat(2, 0, 0));
+        MountedFolder.inherit(ArchiveLocation.of(mount), 1, restored);
+        Path share = Files.move(mount, dir.resolve("share"));
+        Files.createDirectory(mount);
+        ObjectStore store = MountedFolder.open(ArchiveLocation.of(mount), restored);
+
+        assertThatThrownBy(() -> store.list("a", "", 1)).hasMessageContaining("not mounted");
+        assertThat(mount).isEmptyDirectory();
+
+        Files.delete(mount);
+        Files.move(share, mount);
+        assertThat(store.putOnce("a/b", CONTENTS)).isTrue();
+    }
+
     private SegmentArchive start(Path archive) {
         var settings = Optional.of(new ArchiveSettings(ArchiveLocation.of(archive), 0));
         return new SegmentArchive(replica, () -> settings, new PrometheusRegistry());

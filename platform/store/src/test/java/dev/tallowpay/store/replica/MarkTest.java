@@ -127,6 +127,24 @@ class MarkTest {
         }
     }
 
+    /** So it is after a restore, whose control group begins without marks. */
+    @Test
+    void aGroupWithDataWaitsForTheArchiveEvenWithoutAMark() throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            Path archive = Files.createDirectory(copies.resolve("archive"));
+            markALaterWriteIn(archive, shard);
+            shard.replicas().forEach(TestReplica::stop);
+            Path away = Files.move(archive, copies.resolve("away"));
+            shard.control.markFromDisk = true;
+            goBack(shard);
+
+            eventually().until(() -> awaited(shard).contains("archive"));
+            assertTakesNoKey(shard);
+            Files.move(away, archive);
+            assertThat(write(shard, "lost")).isEqualTo(Outcome.HISTORY_LOST);
+        }
+    }
+
     @Test
     void afterAColdStartItIsEnoughThatAFollowerGetsToTheArchive(@TempDir Path archive) throws IOException {
         try (TestShard shard = new TestShard(folder)) {

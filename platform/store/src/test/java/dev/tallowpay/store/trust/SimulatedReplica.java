@@ -213,6 +213,11 @@ final class SimulatedReplica implements Host, Trust.Host {
     }
 
     @Override
+    public Position logBase() {
+        return machine.data.log.base();
+    }
+
+    @Override
     public Position logEnd() {
         return machine.data.log.last();
     }

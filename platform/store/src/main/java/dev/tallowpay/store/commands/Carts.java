@@ -9,7 +9,6 @@ import dev.tallowpay.store.api.v4.Cart;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decline;
-import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.rows.Edits;
 import dev.tallowpay.store.rows.Rows;
@@ -17,6 +16,8 @@ import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Shoppers' carts, by their owners' keys. An edit copies the other lines as they are. */
 public final class Carts {
@@ -58,9 +59,29 @@ public final class Carts {
 
     /** A line keeps the units that it has beyond those that were bought. */
     void takeBought(byte[] shopper, Checkout paid) {
-        CartLine.Builder line = CartLine.newBuilder().setMerchant(paid.getMerchant());
-        for (OrderLine bought : paid.getLinesList()) {
-            change(shopper, line.setSku(bought.getSku()).build(), -bought.getQuantity(), true);
+        Map<String, Long> bought = new HashMap<>();
+        paid.getLinesList().forEach(line -> bought.merge(line.getSku(), (long) line.getQuantity(), Long::sum));
+        byte[] row = rowOf(shopper);
+        Edits edits = Edits.of(rows.get(row));
+        Span merchant = Span.of(paid.getMerchant());
+        boolean changed = false;
+        for (FieldReader in = new FieldReader(edits.cartOrEmpty()); in.next(); ) {
+            Span line = in.span();
+            Span sku = FieldReader.spanOf(line, CartLine.SKU_FIELD_NUMBER);
+            Long units =
+                    FieldReader.spanOf(line, CartLine.MERCHANT_FIELD_NUMBER).hasBytesOf(merchant)
+                            ? bought.get(sku.text())
+                            : null;
+            if (units == null) {
+                lines.presentSpan(Cart.LINES_FIELD_NUMBER, line);
+            } else {
+                changed = true;
+                writeLine(merchant, sku, FieldReader.integerOf(line, CartLine.QUANTITY_FIELD_NUMBER) - units);
+            }
+        }
+        Span left = lines.lend();
+        if (changed) {
+            store(row, edits, left);
         }
     }
 
@@ -84,6 +105,13 @@ public final class Carts {
             return Answers.declined(Decline.Reason.CART_FULL);
         }
         lines.fields(cart.first(place.from()));
+        writeLine(merchant, sku, quantity);
+        store(row, edits, lines.fields(cart.skip(place.to())).lend());
+        return Answers.APPLIED;
+    }
+
+    /** Unless it has no units. */
+    private void writeLine(Span merchant, Span sku, long quantity) {
         if (quantity > 0) {
             lines.begin(Cart.LINES_FIELD_NUMBER)
                     .span(CartLine.MERCHANT_FIELD_NUMBER, merchant)
@@ -91,8 +119,6 @@ public final class Carts {
                     .integer(CartLine.QUANTITY_FIELD_NUMBER, quantity)
                     .end();
         }
-        store(row, edits, lines.fields(cart.skip(place.to())).lend());
-        return Answers.APPLIED;
     }
 
     /** The bytes that a line has in a cart of so many, or where it belongs. */

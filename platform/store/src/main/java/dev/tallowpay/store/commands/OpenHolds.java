@@ -107,9 +107,10 @@ public final class OpenHolds {
     void queueAgain(Slots back) {
         back.stream().forEach(slot -> {
             byte[] bucket = StorageKeys.bucketOf(slot, RowKind.HOLD);
-            List<Map.Entry<byte[], byte[]>> holds = new ArrayList<>();
-            table.scan(bucket, bucket, (row, hold) -> holds.add(Map.entry(row, hold)));
-            holds.forEach(hold -> put(hold.getKey(), Records.parse(HoldRecord.parser(), hold.getValue())));
+            table.scan(bucket, bucket, (row, hold) -> {
+                put(row, Records.parse(HoldRecord.parser(), hold));
+                return true;
+            });
         });
     }
 

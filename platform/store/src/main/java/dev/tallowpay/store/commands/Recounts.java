@@ -15,9 +15,7 @@ import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -30,12 +28,10 @@ public record Recounts(Holdings holdings, Table table, Stock stock, Step step) {
     void doubt(Slots slots) {
         slots.stream().forEach(slot -> {
             byte[] bucket = StorageKeys.bucketOf(slot, RowKind.PRODUCT);
-            List<Map.Entry<byte[], byte[]>> changed = new ArrayList<>();
             table.scan(bucket, bucket, (key, value) -> {
-                inDoubt(value).ifPresent(record -> changed.add(Map.entry(key, record.toByteArray())));
+                inDoubt(value).ifPresent(record -> stock.shelves().rows().put(key, record.toByteArray()));
                 return true;
             });
-            changed.forEach(row -> stock.shelves().rows().put(row.getKey(), row.getValue()));
         });
     }
 

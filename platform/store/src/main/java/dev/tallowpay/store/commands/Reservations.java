@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,8 @@ public final class Reservations {
     private final Table table;
     private final GroupRecord.Builder group;
     private final Map<Name, Open> byRow = new LinkedHashMap<>();
+    private final NavigableSet<Open> byAge =
+            new TreeSet<>(Comparator.comparingLong(Open::madeMs).thenComparing(Open::row));
     private final Map<Name, Open> byAttempt = new HashMap<>();
     private final Map<Name, Usage> usages = new HashMap<>();
     private final Map<Count, Long> reservedUnits = new HashMap<>();
@@ -133,6 +137,7 @@ public final class Reservations {
                 record.getMadeMs(),
                 record.toByteArray());
         byRow.put(open.row(), open);
+        byAge.add(open);
         byAttempt.put(open.attempt(), open);
         count(open, 1);
         tally(open.merchant(), record.getUnitsList(), 1);
@@ -145,6 +150,7 @@ public final class Reservations {
         if (open == null) {
             return List.of();
         }
+        byAge.remove(open);
         // A move may bring an attempt's next reservation before the end of its last.
         byAttempt.remove(open.attempt(), open);
         count(open, -1);
@@ -187,11 +193,11 @@ public final class Reservations {
     /** Oldest first, of the merchants whose rows pass the test. */
     public Overdue madeBy(long timeMs, long skip, int limit, Predicate<byte[]> merchants) {
         Page<Overdue.Item> page = new Page<>(limit);
-        // This is asked once a second and mostly finds none, so it is cheaper than keeping them all in order.
-        List<Open> overdue = byRow.values().stream()
-                .filter(open -> open.madeMs() <= timeMs && merchants.test(open.row().bytes))
-                .sorted(Comparator.comparingLong(Open::madeMs).thenComparing(Open::row))
+        List<Open> overdue = byAge.stream()
+                .takeWhile(open -> open.madeMs() <= timeMs)
+                .filter(open -> merchants.test(open.row().bytes))
                 .skip(skip)
+                .limit(page.room() + 1)
                 .toList();
         for (Open open : overdue) {
             if (page.isFull()) {

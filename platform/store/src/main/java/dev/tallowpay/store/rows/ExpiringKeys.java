@@ -134,9 +134,7 @@ public final class ExpiringKeys {
                 .filter(key -> checked || isOfAResult(key))
                 .forEach(rows::fetch);
         return isDueBy(logTimeMillis) && after < queue.length()
-                ? List.of(new Fetch(
-                        Fetch.Kind.RECORD,
-                        () -> queue.fetch(after, PAGES_PER_TICK * StoreLimits.PAGE_ITEMS, fetchRows)))
+                ? List.of(new Fetch(Fetch.Kind.RECORD, () -> queue.fetch(after, PAGES_PER_TICK, fetchRows)))
                 : List.of();
     }
 

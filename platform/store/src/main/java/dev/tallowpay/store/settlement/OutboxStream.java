@@ -71,8 +71,7 @@ final class OutboxStream {
 
     /** For any thread: brings so many pages of the oldest sends into memory. */
     Fetch fetch(int pages) {
-        return new Fetch(
-                Fetch.Kind.RECORD, () -> feed.fetch(acknowledgedHint, pages * StoreLimits.PAGE_ITEMS, _ -> {}));
+        return new Fetch(Fetch.Kind.RECORD, () -> feed.fetch(acknowledgedHint, pages, _ -> {}));
     }
 
     void add(Span send) {

@@ -2,6 +2,7 @@ package dev.tallowpay.store.table;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.ChunkRecord;
 import dev.tallowpay.store.api.v4.FeedRecord;
 import java.util.ArrayList;
@@ -172,18 +173,31 @@ public final class Feed {
     }
 
     private static void fill(Page<ByteString> page, List<ByteString> entries, long lastPosition, long after) {
-        int first = (int) Math.max(0, entries.size() - (lastPosition - after));
-        for (int i = first; i < entries.size() && !page.isFull(); i++) {
+        for (int i = firstAfter(entries, lastPosition, after); i < entries.size() && !page.isFull(); i++) {
             page.add(entries.get(i), entries.get(i).size());
         }
     }
 
-    /** For any thread: brings the chunks with so many entries after a position into memory, and shows their entries. */
-    public void fetch(long after, int entries, Consumer<List<ByteString>> visitor) {
+    /** For any thread: brings the chunks with so many pages after a position into memory, and shows their entries. */
+    public void fetch(long after, int pages, Consumer<List<ByteString>> visitor) {
+        List<Page<ByteString>> read = new ArrayList<>(List.of(new Page<>(StoreLimits.PAGE_ITEMS)));
         chunks.database().fetch(StorageKeys.chunk(prefix, after + 1), StorageKeys.endOf(prefix), (key, value) -> {
-            visitor.accept(Records.parse(ChunkRecord.parser(), value).getEntriesList());
-            return StorageKeys.lastPositionOf(key) <= after + entries;
+            List<ByteString> entries =
+                    Records.parse(ChunkRecord.parser(), value).getEntriesList();
+            visitor.accept(entries);
+            for (ByteString entry :
+                    entries.subList(firstAfter(entries, StorageKeys.lastPositionOf(key), after), entries.size())) {
+                if (read.getLast().isFull()) {
+                    read.add(new Page<>(StoreLimits.PAGE_ITEMS));
+                }
+                read.getLast().add(ByteString.EMPTY, entry.size());
+            }
+            return read.size() <= pages;
         });
+    }
+
+    private static int firstAfter(List<ByteString> entries, long lastPosition, long after) {
+        return (int) Math.max(0, entries.size() - (lastPosition - after));
     }
 
     /** For a feed that is new. */

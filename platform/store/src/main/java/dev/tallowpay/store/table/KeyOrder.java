@@ -1,8 +1,10 @@
 package dev.tallowpay.store.table;
 
 import dev.tallowpay.store.table.WriteBuffer.Write;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * Sorts writes by their keys, and leaves those of one key in their order. Keys have long beginnings in common, so it sorts
@@ -18,6 +20,18 @@ final class KeyOrder {
     private static final int PLACE_BITS = Long.SIZE - KEY_BYTES * Byte.SIZE;
 
     private KeyOrder() {}
+
+    /** In the order of their keys. Of two writes of one key, the older must come first. */
+    static List<Write> latestOfEach(Write[] writes) {
+        sort(writes);
+        List<Write> latest = new ArrayList<>(writes.length);
+        for (int i = 0; i < writes.length; i++) {
+            if (i + 1 == writes.length || !Arrays.equals(writes[i].key(), writes[i + 1].key())) {
+                latest.add(writes[i]);
+            }
+        }
+        return latest;
+    }
 
     static void sort(Write[] writes) {
         sort(writes, 0, writes.length);

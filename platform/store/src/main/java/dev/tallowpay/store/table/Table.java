@@ -9,10 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorted keys and values: the database, seen through the buffer being flushed and the one being filled. */
 public final class Table {
-    /** A scan sorts this many buffered keys at a time. After an import, one range can hold a whole buffer's. */
+    /** A scan sorts this many buffered keys at a time. One range can hold a whole buffer's. */
     private static final int SCAN_STEP_KEYS = 256;
 
+    /** Passing a thousand deleted keys takes about so long. */
+    private static final long SLOW_NANOS = 300_000;
+
     private final Database database;
+    private final EmptyRanges empty;
     private final FileAccess access = new FileAccess();
     private WriteBuffer filling;
 
@@ -23,6 +27,11 @@ public final class Table {
     private @Nullable Overlay overlay;
 
     public Table(Database database, Arena memory) {
+        this(database, memory, SLOW_NANOS);
+    }
+
+    Table(Database database, Arena memory, long slowNanos) {
+        this.empty = new EmptyRanges(slowNanos);
         this.database = database;
         this.filling = new WriteBuffer(memory);
         this.flushing = new WriteBuffer(memory);
@@ -60,6 +69,7 @@ public final class Table {
     }
 
     public void put(byte[] key, byte[] value) {
+        empty.written(key);
         write(key, value);
     }
 
@@ -98,8 +108,25 @@ public final class Table {
         scanRange(Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix, StorageKeys.endOf(prefix), visitor);
     }
 
-    /** The range must lie within one {@link StorageKeys#bucket}. */
+    /** The range must lie within one {@link StorageKeys#bucket}. The visitor may write the key that it is given. */
     public void scanRange(byte[] from, byte[] end, Visitor visitor) {
+        if (!EmptyRanges.isProduct(from)) {
+            walk(from, end, visitor);
+            return;
+        }
+        EmptyRanges.Watch watch = empty.new Watch(from, visitor);
+        for (byte[] start = empty.firstFrom(from); Arrays.compareUnsigned(start, end) < 0; ) {
+            byte[] until = empty.nextBefore(start, end);
+            if (!walk(start, until, watch)) {
+                return;
+            }
+            start = empty.firstFrom(until);
+        }
+        watch.reached(end);
+    }
+
+    /** Returns false if the visitor stopped it. */
+    private boolean walk(byte[] from, byte[] end, Visitor visitor) {
         byte[] start = from;
         boolean wantsMore = true;
         while (wantsMore && Arrays.compareUnsigned(start, end) < 0) {
@@ -110,9 +137,9 @@ public final class Table {
             wantsMore = merge(start, until, buffered, visitor);
             start = until;
         }
+        return wantsMore;
     }
 
-    /** Returns false if the visitor stopped it. */
     private boolean merge(byte[] start, byte[] end, NavigableMap<byte[], Write> buffered, Visitor visitor) {
         Visitor merging = (key, value) -> {
             boolean overwritten = buffered.containsKey(key);

@@ -4,7 +4,9 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes since the last flush, in place of RocksDB's memtable. A skip list pays for order on every
  * insert, in cache misses. Here a put is an append, and order is made only when a scan or the flush asks
- * for it, within one {@link StorageKeys#bucket}, which is small enough to stay in the processor's cache.
+ * for it, within one {@link StorageKeys#bucket}.
  *
- * <p>Its pages are outside the heap and are reused, so the garbage collector has nothing to do. Reading changes nothing, so once
- * writing has stopped two threads may read.
+ * <p>Its pages are outside the heap and are reused, so the garbage collector has nothing to do. Once
+ * writing has stopped, a second thread may ask for {@link #sorted}.
  */
 public final class WriteBuffer {
     /** A put or a deletion. It is good until the buffer is cleared. */
@@ -69,6 +71,12 @@ public final class WriteBuffer {
     private static final int PAGE_BYTES = 128 * 1024;
     private static final long[] NO_WRITES = {};
 
+    /** So many writes are searched faster by their hashes than in their order. */
+    private static final int FEW_WRITES = 2_048;
+
+    /** Putting a write in order costs as much as passing it so many times. */
+    private static final int PASSES_PER_SORT = 1_024;
+
     /** By the key's hash, the last write. A busy row is found here, and is rewritten in place. */
     private final long[] lately = new long[2048];
 
@@ -95,6 +103,12 @@ public final class WriteBuffer {
     private final long[][] buckets = new long[StorageKeys.BUCKETS][];
 
     private final int[] bucketSizes = new int[StorageKeys.BUCKETS];
+
+    /** Of the buckets that have been scanned, or often searched. */
+    private final Map<Integer, BucketOrder> orders = new HashMap<>();
+
+    /** Writes that searches of long buckets have passed one by one, since one was last put in order. */
+    private long passed;
 
     /** It takes memory as it fills. */
     public WriteBuffer(Arena memory) {
@@ -159,54 +173,87 @@ public final class WriteBuffer {
                 && Arrays.equals(writeAt(entry).key(), key);
     }
 
-    /** Caches and filters leave few keys to look for, so an index would cost the puts more than it saved here. */
+    /** Caches and filters leave few keys to look for, so a bucket is put in order only once searches have cost as much. */
     public @Nullable Write get(byte[] key) {
         list();
         int bucket = StorageKeys.bucket(key);
+        BucketOrder order = bucketSizes[bucket] > FEW_WRITES ? orderForSearch(bucket) : null;
         int hash = (int) StorageKeys.hash(key);
         long[] writes = buckets[bucket];
-        for (int i = bucketSizes[bucket] - 1; i >= 0; i--) {
+        for (int i = bucketSizes[bucket] - 1, first = order == null ? 0 : order.taken(); i >= first; i--) {
             if (isOf(writes[i], key, hash)) {
                 return writeAt(writes[i]);
             }
         }
-        return null;
+        return order == null ? null : order.find(key);
+    }
+
+    private @Nullable BucketOrder orderForSearch(int bucket) {
+        BucketOrder order = orders.get(bucket);
+        long unordered = (long) bucketSizes[bucket] - (order == null ? 0 : order.taken());
+        if (unordered > FEW_WRITES) {
+            passed += unordered;
+            if (passed > PASSES_PER_SORT * unordered) {
+                passed = 0;
+                return orderOf(bucket);
+            }
+        }
+        return order;
+    }
+
+    private BucketOrder orderOf(int bucket) {
+        return orders.computeIfAbsent(bucket, _ -> new BucketOrder(this::writeAt))
+                .catchUp(buckets[bucket], bucketSizes[bucket]);
     }
 
     /** Adds the latest write of each key in a range, keeping the {@code most} lowest. The range must lie in {@code from}'s bucket. */
     public void collect(byte[] from, byte[] until, int most, NavigableMap<byte[], Write> into) {
-        visit(StorageKeys.bucket(from), write -> {
-            byte[] key = write.key();
-            boolean lowEnough = into.size() < most
-                    ? Arrays.compareUnsigned(key, until) < 0
-                    : Arrays.compareUnsigned(key, into.lastKey()) <= 0;
-            if (lowEnough && Arrays.compareUnsigned(key, from) >= 0) {
-                into.put(key, write);
-                if (into.size() > most) {
-                    into.pollLastEntry();
-                }
+        list();
+        int bucket = StorageKeys.bucket(from);
+        if (bucketSizes[bucket] > 0) {
+            BucketOrder order = orderOf(bucket);
+            int place = order.placeOf(from);
+            while (place < order.size() && addIfLow(order.get(place), until, most, into)) {
+                place++;
+            }
+        }
+        newer.visit(bucket, write -> {
+            if (Arrays.compareUnsigned(write.key(), from) >= 0) {
+                addIfLow(write, until, most, into);
             }
         });
     }
 
-    /** The latest write of each key in a bucket, in the order of the keys. */
-    List<Write> sorted(int bucket) {
-        List<Write> all = new ArrayList<>();
-        visit(bucket, all::add);
-        Write[] writes = all.toArray(new Write[0]);
-        KeyOrder.sort(writes);
-        all.clear();
-        for (int i = 0; i < writes.length; i++) {
-            if (i + 1 == writes.length || !Arrays.equals(writes[i].key(), writes[i + 1].key())) {
-                all.add(writes[i]);
+    private static boolean addIfLow(Write write, byte[] until, int most, NavigableMap<byte[], Write> into) {
+        byte[] key = write.key();
+        boolean low = into.size() < most
+                ? Arrays.compareUnsigned(key, until) < 0
+                : Arrays.compareUnsigned(key, into.lastKey()) <= 0;
+        if (low) {
+            into.put(key, write);
+            if (into.size() > most) {
+                into.pollLastEntry();
             }
         }
-        return all;
+        return low;
+    }
+
+    /** The latest write of each key in a bucket, in the order of the keys. */
+    List<Write> sorted(int bucket) {
+        list();
+        List<Write> overlaid = new ArrayList<>();
+        newer.visit(bucket, overlaid::add);
+        if (overlaid.isEmpty() && bucketSizes[bucket] > BucketOrder.SORTED_AT_ONCE) {
+            return new BucketOrder(this::writeAt).catchUp(buckets[bucket], bucketSizes[bucket]);
+        }
+        List<Write> all = new ArrayList<>();
+        visit(bucket, all::add);
+        all.addAll(overlaid);
+        return KeyOrder.latestOfEach(all.toArray(new Write[0]));
     }
 
     /** Of two writes of one key, the older comes first. */
     private void visit(int bucket, Consumer<Write> visitor) {
-        list();
         // In a loop of their own, these misses of the processor's cache overlap.
         Stored[] writes = new Stored[bucketSizes[bucket]];
         Arrays.setAll(writes, i -> writeAt(buckets[bucket][i]));
@@ -217,12 +264,13 @@ public final class WriteBuffer {
         for (int i = 0; i < writes.length; i++) {
             visitor.accept(new Keyed(writes[i].copy(writes[i].offset() + HEADER, keyBytes[i]), writes[i]));
         }
-        newer.visit(bucket, visitor);
     }
 
     public void clear() {
         pages.stream().filter(ByteBuffer::isDirect).forEach(sparePages::add);
         pages.clear();
+        orders.clear();
+        passed = 0;
         sizeBytes = 0;
         freesMuch = false;
         newer = Overlay.Layer.EMPTY;

@@ -8,7 +8,12 @@ import java.util.Optional;
 public final class Dispute {
     private static final System.Logger LOG = System.getLogger(Dispute.class.getName());
 
-    private volatile Optional<Digest> about = Optional.empty();
+    private volatile Optional<Digest> about;
+
+    /** @param about what was in question before a restart */
+    public Dispute(Optional<Digest> about) {
+        this.about = about;
+    }
 
     /** For any thread. Empty if there is none. */
     public Optional<Digest> about() {
@@ -29,7 +34,9 @@ public final class Dispute {
         about = now;
     }
 
+    /** A shard that answers nobody takes long to apply another run of entries, so a scan speaks for their effects too. */
     private static boolean settles(Digest shared, Digest open) {
-        return shared.getPartValue() == open.getPartValue() && shared.getIndex() >= open.getIndex();
+        return shared.getIndex() >= open.getIndex()
+                && (shared.getPartValue() == open.getPartValue() || open.getPart() == Digest.Part.EFFECTS);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.digest;
 
+import dev.tallowpay.store.digest.wire.Digest;
 import dev.tallowpay.store.digest.wire.StateReport;
 import java.time.Duration;
 import java.util.Collection;
@@ -25,6 +26,7 @@ public final class ScanSchedule {
     public ScanSchedule(long now) {
         restUntil = now + LEAST_REST_NANOS;
         idleAt = now;
+        askedAt = now;
     }
 
     /**
@@ -53,6 +55,20 @@ public final class ScanSchedule {
             return true;
         }
         return false;
+    }
+
+    /** For a leader whose state is disputed: a replica that has started, or has another state, can settle that with a scan. */
+    public boolean dueToSettle(long now, Collection<StateReport> reports) {
+        boolean due = now - askedAt >= RETRY_NANOS
+                && reports.stream().noneMatch(StateReport::getScanning)
+                && reports.stream()
+                        .anyMatch(report -> report.getScheme() != 0
+                                && report.getDigestsList().stream()
+                                        .allMatch(digest -> digest.getPart() == Digest.Part.EFFECTS));
+        if (due) {
+            asked(now);
+        }
+        return due;
     }
 
     /** Also for a scan that was not due. */

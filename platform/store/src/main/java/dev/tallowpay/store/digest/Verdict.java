@@ -48,11 +48,13 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List
                 && others.size() + ownVote == voters.size()
                 && others.stream().allMatch(other -> other.getDigestsList().containsAll(scanned));
         List<Digest> upheld = own.getDigestsList().stream()
-                .filter(digest -> holders(digest, allies).size() + ownVote >= majority)
+                .filter(digest -> contradicted.contains(digest)
+                        ? holders(digest, originals(allies)).size() + (own.getCopied() ? 0 : ownVote) >= majority
+                        : holders(digest, allies).size() + ownVote >= majority)
                 .toList();
         return new Verdict(
                 contradicted.stream()
-                        .filter(digest -> unitedAgainst(digest, others) >= majority)
+                        .filter(digest -> unitedAgainst(digest, originals(others)) >= majority)
                         .findFirst(),
                 contradicted.stream().filter(digest -> !upheld.contains(digest)).findFirst(),
                 upheld,
@@ -78,6 +80,11 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List
                         .count())
                 .max()
                 .orElse(0);
+    }
+
+    /** Where replicas differ, a copy does not count: a wrong state and its copy would outvote the right one. */
+    private static List<StateReport> originals(List<StateReport> reports) {
+        return reports.stream().filter(report -> !report.getCopied()).toList();
     }
 
     private static List<StateReport> holders(Digest digest, List<StateReport> reports) {

@@ -8,6 +8,7 @@ import dev.tallowpay.store.api.v4.GroupStanding;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cut.TimedCheckpoint;
 import dev.tallowpay.store.digest.OutvotedStates;
+import dev.tallowpay.store.digest.StateNotes;
 import dev.tallowpay.store.digest.wire.Digest;
 import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.format.KnownCommands;
@@ -31,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -70,6 +72,7 @@ final class Applier {
     private final Watermark watermark;
     private final ApplyPriority priority;
     private final StateHealth health;
+    private final StateNotes notes;
     private final LookAhead lookAhead;
     private final ApplyThread thread = new ApplyThread();
     private final AtomicBoolean upkeepQueued = new AtomicBoolean();
@@ -83,6 +86,7 @@ final class Applier {
     private volatile @Nullable Thread worker;
     private volatile Optional<History> history = Optional.empty();
     private volatile boolean closing;
+    private final AtomicInteger replacements = new AtomicInteger();
     private volatile StateReport report = StateReport.getDefaultInstance();
 
     /** @param base where the log begins. A state that is older than that cannot go on from it */
@@ -98,6 +102,7 @@ final class Applier {
         this.priority = priority;
         this.state = state;
         health = new StateHealth(outvotedStates, state.isOpen() && state.appliedIndex() >= base.index());
+        notes = new StateNotes(outvotedStates.live());
         lookAhead = new LookAhead(state, Clock.SYSTEM);
 
         progress = health.torn()
@@ -212,7 +217,41 @@ final class Applier {
     }
 
     StateReport report() {
-        return health.torn() ? StateReport.getDefaultInstance() : report;
+        return health.torn()
+                ? StateReport.getDefaultInstance()
+                : report.toBuilder().setCopied(notes.isCopied()).build();
+    }
+
+    /** How often the state has been replaced. A {@link #report} that is taken afterwards is of no earlier state. */
+    int replacements() {
+        return replacements.get();
+    }
+
+    /** As it was last noted, perhaps before a restart. */
+    Optional<Digest> dispute() {
+        return notes.dispute();
+    }
+
+    /** Notes what a comparison has found, unless the state has been replaced since {@link #replacements} gave that number. */
+    void noteCompared(int ofState, Optional<Digest> dispute, boolean allAlike) {
+        if (!dispute.equals(notes.dispute()) || (allAlike && (notes.isCopied() || notes.isReplayed()))) {
+            thread.execute(() -> {
+                if (ofState == replacements.get()) {
+                    notes.setDispute(dispute);
+                    if (allAlike) {
+                        notes.confirm();
+                    }
+                }
+            });
+        }
+    }
+
+    boolean isReplayed() {
+        return notes.isReplayed();
+    }
+
+    boolean isOutvoted() {
+        return health.outvoted();
     }
 
     /** Whether the state is outvoted, or one that was is still kept. */
@@ -338,12 +377,17 @@ final class Applier {
      *
      * @param announced the index at which its maker says that it stands
      * @param keptAfter the log has all entries after this index
+     * @param copied from a peer. One that was made from the log also takes the place of a state that is disputed
      */
-    void restore(Path folder, long announced, long keptAfter, Consumer<Position> done) throws IOException {
+    void restore(Path folder, long announced, long keptAfter, boolean copied, Consumer<Position> done)
+            throws IOException {
         thread.await(() -> {
             long index = state.indexOf(folder);
             if (index != announced) {
                 throw new IOException("it was announced at entry " + announced + ", but stands at " + index);
+            }
+            if (!copied && !health.damaged()) {
+                notes.dispute().ifPresent(health::giveUp);
             }
             if (health.damaged() && index < keptAfter) {
                 throw new IOException("it is older than the log");
@@ -356,6 +400,9 @@ final class Applier {
                 state.restore(folder, this::mayWaitForTheDisk);
                 labels.replaced();
                 health.replaced();
+                report = state.report();
+                notes.replaced(copied);
+                replacements.incrementAndGet();
             }
             resume(done);
             return index;

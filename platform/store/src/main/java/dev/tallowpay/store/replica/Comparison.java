@@ -36,7 +36,9 @@ final class Comparison {
     private long ticks;
     private volatile long confirmedIndex;
 
-    private final Dispute dispute = new Dispute();
+    private final Dispute dispute;
+    private final Arbitration arbitration;
+    private int replacements;
 
     Comparison(
             Raft raft,
@@ -45,6 +47,7 @@ final class Comparison {
             Intake intake,
             FormatGate gate,
             StateReports reports,
+            Arbitration arbitration,
             Clock clock,
             ReplicaMetrics metrics) {
         this.raft = raft;
@@ -54,6 +57,8 @@ final class Comparison {
         this.gate = gate;
         this.clock = clock;
         this.reports = reports;
+        this.arbitration = arbitration;
+        dispute = new Dispute(applier.dispute());
         schedule = new ScanSchedule(clock.nanos());
         metrics.watchComparison(
                 () -> applier.progress().format(), () -> confirmedIndex, applier::wasOutvoted, this::disputed);
@@ -71,18 +76,29 @@ final class Comparison {
         if (!raft.admitted() || ticks++ % STEP_TICKS != 0) {
             return;
         }
+        int latest = applier.replacements();
         reports.tell(applier.report().toBuilder().setNewestFormat(gate.newest()).build());
         Map<Integer, StateReport> fresh = reports.fresh();
-        act(Verdict.of(peers.self(), fresh, raft.membership().voters()));
-        if (schedule.due(clock.nanos(), intake.open(), fresh.values()) && intake.canAppend()) {
+        act(Verdict.of(peers.self(), fresh, raft.membership().voters()), latest);
+        boolean due = schedule.due(clock.nanos(), intake.open(), fresh.values())
+                || (disputed() && intake.open() && schedule.dueToSettle(clock.nanos(), fresh.values()));
+        if (due && intake.canAppend()) {
             intake.append(gate.newBatch().setDigest(true));
         }
     }
 
-    private void act(Verdict verdict) {
+    /** @param ofState what {@link Applier#replacements} gave before the verdict's reports were taken */
+    private void act(Verdict verdict, int ofState) {
         confirmedIndex = Math.max(confirmedIndex, verdict.confirmedIndex());
         verdict.outvoted().ifPresent(applier::outvote);
-        dispute.follow(verdict, applier.report().getDigestsCount() == 0);
+        dispute.follow(verdict, ofState != replacements || applier.isOutvoted());
+        replacements = ofState;
+        applier.noteCompared(ofState, dispute.about(), verdict.confirmedIndex() > 0);
+        dispute.about()
+                .ifPresentOrElse(
+                        open -> arbitration.pursue(
+                                clock.nanos(), confirmedIndex > 0 ? confirmedIndex : open.getIndex()),
+                        () -> arbitration.rest(clock.nanos()));
     }
 
     boolean disputed() {

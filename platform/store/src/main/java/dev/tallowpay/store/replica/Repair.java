@@ -80,12 +80,31 @@ final class Repair {
         }
     }
 
+    /**
+     * For a follower whose state no majority shares. Applying depends only on the log, so that can decide where the replicas cannot.
+     *
+     * @return false if it cannot begin now
+     */
+    boolean rebuild(Replay.Beginning otherwise) {
+        if (applier.damaged()
+                || applier.isReplayed()
+                || snapshots.fetching()
+                || raft.following().isEmpty()) {
+            return false;
+        }
+        snapshots.replay(
+                logHasAll() ? Replay.Beginning.EMPTY : otherwise,
+                this::readOnLoop,
+                applier.progress().applied().index());
+        return true;
+    }
+
     private void fetch(int leader, long now) {
         if (snapshots.fetching()) {
             fetchAt = now + restNanos;
         } else if (now - fetchAt >= 0 && attempts >= Math.max(2, sources(leader).size()) && logHasAll()) {
             attempts = 0;
-            snapshots.replay(this::readOnLoop, raft.commitIndex());
+            snapshots.replay(Replay.Beginning.EMPTY, this::readOnLoop, raft.commitIndex());
         } else if (now - fetchAt >= 0) {
             List<Integer> sources = sources(leader);
             if (attempts >= Math.max(2, sources.size())) {

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a snapshot from a log that still has its first entry, on a thread of its own. It is built beside the damaged
+ * Makes a snapshot from the log, on a thread of its own. It is built beside the damaged or disputed
  * state, which stays in use until the snapshot is whole. Call it from one thread.
  */
 final class Replay implements AutoCloseable {
@@ -26,6 +26,14 @@ final class Replay implements AutoCloseable {
     interface Source {
         /** Some of them; none if the first cannot be read. */
         List<Entry> read(long from, long to) throws InterruptedException;
+    }
+
+    /** What stands for the entries that the log no longer has. */
+    interface Beginning {
+        Beginning EMPTY = (_, _) -> {};
+
+        /** Leaves a state in the folder, which is no later than that entry. */
+        void make(Path root, long through) throws IOException;
     }
 
     private final Path folder;
@@ -43,15 +51,20 @@ final class Replay implements AutoCloseable {
         return thread != null && thread.isAlive();
     }
 
-    void start(Source log, long through) {
-        thread = Thread.ofPlatform().name("replay").daemon().start(() -> run(log, through));
+    void start(Beginning beginning, Source log, long through) {
+        thread = Thread.ofPlatform().name("replay").daemon().start(() -> run(beginning, log, through));
     }
 
-    private void run(Source log, long through) {
-        LOG.log(Level.INFO, "No peer has given a sound state. Building one from the log, through entry {0}", through);
+    private void run(Beginning beginning, Source log, long through) {
+        LOG.log(
+                Level.INFO,
+                "No peer has a state that is known to be sound. Building one from the log, through entry {0}",
+                through);
         try {
             try {
                 Path snapshot = folder.resolve("snapshot");
+                Folders.delete(folder);
+                beginning.make(folder.resolve("state"), through);
                 build(log, through, snapshot);
                 installer.install(snapshot, through);
             } finally {
@@ -65,7 +78,6 @@ final class Replay implements AutoCloseable {
     }
 
     private void build(Source log, long through, Path snapshot) throws IOException, InterruptedException {
-        Folders.delete(folder);
         StateMachine state = applier.anotherIn(folder.resolve("state"));
         try {
             while (state.appliedIndex() < through) {

@@ -17,6 +17,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.archive.Archiver;
 import dev.tallowpay.store.archive.MarkArchive;
 import dev.tallowpay.store.archive.SegmentArchive;
+import dev.tallowpay.store.backup.ArchivedBeginning;
 import dev.tallowpay.store.backup.BackupLag;
 import dev.tallowpay.store.backup.ContinuousBackup;
 import dev.tallowpay.store.backup.KeptLog;
@@ -178,7 +179,10 @@ final class ReplicaParts {
         announcer = new Announcer(node, raft, peers, folder, labels::rebuilt, this::publishStatus);
         scrub = Scrub.of(applier, parityFiles, log, turns::post, metrics::scrubbed);
         ticker = new Ticker(loop);
-        comparison = new Comparison(raft, peers, applier, intake, gate, reports, loop, metrics);
+        var archived = new ArchivedBeginning(
+                archive, folder.seat(), node.roster().slots().foundingShards(), state::checksumOf);
+        var arbitration = new Arbitration(repair, archived, loop.nanos());
+        comparison = new Comparison(raft, peers, applier, intake, gate, reports, arbitration, loop, metrics);
         probation = new Probation(node, trust, known, this::take);
         fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker, trust, group, peers);
         tickCommands = new Ticks(probation, peers.shard(), loop);

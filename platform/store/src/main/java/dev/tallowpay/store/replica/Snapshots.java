@@ -48,7 +48,7 @@ final class Snapshots implements AutoCloseable {
                 checkpoints::lookForDamage,
                 chunk -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunk(chunk))));
-        SnapshotFetcher.Installer installer = (snapshot, index) -> {
+        Function<Boolean, SnapshotFetcher.Installer> installer = copied -> (snapshot, index) -> {
             Lineage lineage = data.lineageOf(snapshot);
             // Until the loop has heard of it, the transfer must count as under way, or another would begin.
             CountDownLatch heard = new CountDownLatch(1);
@@ -56,6 +56,7 @@ final class Snapshots implements AutoCloseable {
                     snapshot,
                     index,
                     keptAfter,
+                    copied,
                     position -> loop.execute(() -> {
                         restored.accept(position, lineage);
                         heard.countDown();
@@ -69,8 +70,8 @@ final class Snapshots implements AutoCloseable {
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
                 file -> StateFiles.verifyOrMend(file, data.state()),
-                installer);
-        replay = new Replay(folder.resolve("replayed"), applier, installer);
+                installer.apply(true));
+        replay = new Replay(folder.resolve("replayed"), applier, installer.apply(false));
     }
 
     private record Own(Path root, Applier applier) implements OwnFiles {
@@ -105,9 +106,9 @@ final class Snapshots implements AutoCloseable {
     }
 
     /** Takes a snapshot from this replica's own log instead. No transfer may be under way. */
-    void replay(Replay.Source log, long through) {
+    void replay(Replay.Beginning beginning, Replay.Source log, long through) {
         keptAfter = 0;
-        replay.start(log, through);
+        replay.start(beginning, log, through);
     }
 
     /** Drops what was kept for later rounds, once there will be none. */

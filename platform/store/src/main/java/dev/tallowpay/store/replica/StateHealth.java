@@ -58,7 +58,15 @@ final class StateHealth {
     }
 
     void outvote(Digest own) {
-        String finding = "it differs from a majority's in its " + Verdict.describe(own);
+        setAside("it differs from a majority's in its " + Verdict.describe(own));
+    }
+
+    /** In favour of a state that was made from the log. */
+    void giveUp(Digest disputed) {
+        setAside("no majority shares its " + Verdict.describe(disputed));
+    }
+
+    private void setAside(String finding) {
         outvoted = true;
         tear(new IOException(finding + ". The old one will be kept in " + outvotedStates.kept()));
         try {

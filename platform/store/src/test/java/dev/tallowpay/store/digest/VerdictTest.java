@@ -7,6 +7,7 @@ import dev.tallowpay.store.digest.wire.StateReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictTest {
     /**
-     * A word for each replica, with a letter for its digest of each part, or ? for none. The first so many are voters. A
+     * A word for each replica, with a letter for its digest of each part, or ? for none. A copy has capitals. The first so many are voters. A
      * verdict is O for outvoted, D for disputed, C for confirmed, and otherwise -.
      */
     @ParameterizedTest
@@ -34,6 +35,9 @@ class VerdictTest {
         a a a b b,  5, ---OO
         a a b ? ?,  5, DDD--
         a a b b c,  5, DDDDD
+        b B a,      3, DDD
+        a A a,      3, CCC
+        a a B,      3, --O
         """)
     void onlyAMajorityThatAgreesInEverythingOutvotes(String digests, int voters, String expected) {
         Map<Integer, StateReport> reports = reports(digests);
@@ -60,7 +64,7 @@ class VerdictTest {
 
     @Test
     void aDisputeOutlastsThePeersSilenceAndEndsWithAMajority() {
-        Dispute dispute = new Dispute();
+        Dispute dispute = new Dispute(Optional.empty());
 
         assertThat(Stream.of("a ? ?", "a b ?", "a ? ?", "a ? a").map(digests -> {
                     dispute.follow(Verdict.of(0, reports(digests), List.of(0, 1, 2)), false);
@@ -79,10 +83,12 @@ class VerdictTest {
     private static Map<Integer, StateReport> reports(String digests) {
         Map<Integer, StateReport> reports = new HashMap<>();
         for (String word : digests.split(" ", -1)) {
-            StateReport.Builder report = StateReport.newBuilder();
+            StateReport.Builder report = StateReport.newBuilder().setCopied(Character.isUpperCase(word.charAt(0)));
             for (int part = 0; part < word.length() && !word.equals("?"); part++) {
-                report.addDigests(
-                        Digest.newBuilder().setPartValue(part + 1).setIndex(7).setValue(word.charAt(part)));
+                report.addDigests(Digest.newBuilder()
+                        .setPartValue(part + 1)
+                        .setIndex(7)
+                        .setValue(Character.toLowerCase(word.charAt(part))));
             }
             reports.put(reports.size(), report.build());
         }

@@ -12,17 +12,22 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.state.Plants;
 import dev.tallowpay.store.state.SavedState;
+import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ComparisonTest {
@@ -57,12 +62,7 @@ class ComparisonTest {
         writeAndStop();
         Plants.forgetKey(state(0), "shopper:ada", "k0");
         List.copyOf(shard.replicas()).forEach(shard::restart);
-        shard.replicas()
-                .forEach(replica -> replica.beforeState = method -> {
-                    if (method.equals("checkpoint") || method.equals("anotherIn")) {
-                        throw new IOException("not yet");
-                    }
-                });
+        holdUpRepairs();
 
         compareUntil(() -> replica(0).status().containsKey("outvoted"));
         eventually().until(() -> !replica(0).serving());
@@ -84,21 +84,72 @@ class ComparisonTest {
                 .isTrue();
     }
 
-    @Test
-    void threeThatAllDifferKeepTheirStatesAndAnswerNobody() throws IOException {
+    /** With an archive, the replicas' own logs have lost their beginning. */
+    @ParameterizedTest(name = "with an archive: {0}")
+    @ValueSource(booleans = {false, true})
+    void threeThatAllDifferAnswerNobodyUntilTheLogHasDecided(boolean archived, @TempDir Path archive)
+            throws IOException {
+        if (archived) {
+            shard.archiveIn(archive);
+            outgrowTheLogs();
+        }
         writeAndStop();
         Plants.forgetKey(state(0), "shopper:ada", "k0");
         Plants.forgetKey(state(1), "shopper:ada", "k1");
         List.copyOf(shard.replicas()).forEach(shard::restart);
+        holdUpRepairs();
 
         compareUntil(
                 () -> shard.replicas().stream().allMatch(replica -> replica.gauge("tallowpay_store_disputed") == 1));
 
+        eventually()
+                .until(() -> IntStream.range(0, 3)
+                        .allMatch(seat ->
+                                Files.exists(StateFiles.live(state(seat)).resolve("disputed"))));
+        shard.replicas().forEach(TestReplica::stop);
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+        holdUpRepairs();
+        shard.replicas().forEach(replica -> assertThat(replica.status()).containsKey("disputed"));
         TestReplica leader = shard.steadyLeader();
         assertThat(leader.call(addToCart("shopper:ada", "k0", "tea"), Duration.ofMinutes(1))
                         .join())
                 .isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
         shard.replicas().forEach(replica -> assertThat(replica.status()).containsEntry("damaged", false));
+
+        shard.replicas().forEach(replica -> replica.beforeState = _ -> {});
+        shard.allowElections();
+        eventually()
+                .until(() -> shard.replicas().stream()
+                        .allMatch(replica -> !replica.status().containsKey("disputed")
+                                && replica.status("damaged").equals(false)));
+        compareUntil(() -> shard.replicas().stream()
+                .noneMatch(replica -> replica.status("compared").equals(0L)));
+        for (String key : List.of("k0", "k1")) {
+            assertThat(shard.ask(addToCart("shopper:ada", key, "tea"))
+                            .getDecision()
+                            .getReplayed())
+                    .isTrue();
+        }
+        assertThat(shard.count()).isEqualTo(2);
+    }
+
+    private void holdUpRepairs() {
+        shard.replicas()
+                .forEach(replica -> replica.beforeState = method -> {
+                    if (method.equals("checkpoint") || method.equals("anotherIn")) {
+                        throw new IOException("not yet");
+                    }
+                });
+    }
+
+    /** A scan makes each replica flush, so that it can cut its log. */
+    private void outgrowTheLogs() {
+        for (int i = 0; i < 300; i++) {
+            shard.ask(addToCart("shopper:" + i, "filler", "tea"));
+        }
+        long whole = (Long) shard.leader().status("log_bytes");
+        compareUntil(() ->
+                shard.replicas().stream().allMatch(replica -> (Long) replica.status("log_bytes") < whole * 3 / 4));
     }
 
     private void writeAndStop() {

@@ -9,23 +9,30 @@ import { afterBreak, afterHint, afterSilence } from "./retry-plan.js";
 
 const MOST_GATEWAYS_IN_A_ROW = 8;
 
+/** What gateways may have seen of a request, by which they know its retries. */
+export interface History {
+  /** The device's Unix time at the first attempt. */
+  beganMs: number;
+  attempts: number;
+}
+
 /** Sends one request, and again whenever that is due, and folds what becomes of the attempts into one result. */
 export class Attempts<T> {
-  readonly #errand: Errand;
+  #errand: Errand;
   readonly #request: Request;
-  readonly #beganMs: number;
+  readonly #history: History;
   #gateway: Gateway;
-  #number = 1;
   #ticket: string | undefined;
   /** The gateways whose connections have failed since the last answer or long wait. */
   #broken: Gateway[] = [];
   #inDoubt = false;
   #result: Result<T> = failure({ status: 0, code: "no_answer", detail: "the patience ended before an attempt left" });
 
-  constructor(errand: Errand, request: Request) {
+  /** A history is that of earlier sends, and is carried on. */
+  constructor(errand: Errand, request: Request, history?: History) {
     this.#errand = errand;
     this.#request = request;
-    this.#beganMs = errand.link.host.wallMs();
+    this.#history = history ?? { beganMs: errand.link.host.wallMs(), attempts: 0 };
     this.#gateway = errand.link.gateways.start();
   }
 
@@ -41,6 +48,18 @@ export class Attempts<T> {
       token = await errand.renewed(firstToken);
     }
     return this.#folded(token);
+  }
+
+  /**
+   * Makes one attempt, with a new patience. `dueMs` is the wait until the next, if that adds no load of its own: it is
+   * booked, or this one found a closed port and another gateway is left.
+   */
+  async once(errand: Errand, token: string): Promise<{ result: Result<T>; dueMs?: number | undefined }> {
+    const { attempts } = this.#history;
+    this.#errand = errand;
+    const waitMs = await this.#attempt(token);
+    const due = this.#ticket !== undefined || this.#history.attempts === attempts;
+    return { result: this.#result, dueMs: due ? waitMs : undefined };
   }
 
   /** A refusal speaks for its own attempt only, so it cannot clear an earlier doubt. */
@@ -60,10 +79,13 @@ export class Attempts<T> {
     const { method, target, body = null } = this.#request;
     const deadlineMs = Math.min(link.settings.budgetMs, this.#errand.patienceMs());
     const headers = this.#headers(token, deadlineMs);
+    // A browser's cache holds a GET back while another tab's is under way, for up to 20 s of its deadline.
+    const cache = method === "GET" ? "no-store" : "default";
     const sentAt = host.steadyMs();
+    this.#history.attempts++;
     const stopWatching = gateways.watch(gateway);
     const ending = await within(host, deadlineMs + graceMs, signal, async (stop) => {
-      const init = { method, headers, body, signal: stop, credentials: "omit", redirect: "error" } as const;
+      const init = { method, headers, body, cache, signal: stop, credentials: "omit", redirect: "error" } as const;
       return readAnswer<T>(await host.fetch(gateway.url + target, init), changes(this.#request));
     });
     stopWatching();
@@ -78,8 +100,8 @@ export class Attempts<T> {
       Authorization: `Bearer ${token}`,
       "Deadline-Ms": whole(deadlineMs),
       "Patience-Ms": whole(this.#errand.patienceMs()),
-      Attempt: String(this.#number),
-      "Began-Ms": String(dateOf(this.#beganMs + this.#gateway.offsetMs)),
+      Attempt: String(this.#history.attempts + 1),
+      "Began-Ms": String(dateOf(this.#history.beganMs + this.#gateway.offsetMs)),
       ...(body !== undefined && { "Content-Type": "application/json" }),
       ...(key !== undefined && { "Idempotency-Key": quoted(key) }),
       ...(this.#ticket !== undefined && { "Retry-Ticket": this.#ticket }),
@@ -99,7 +121,6 @@ export class Attempts<T> {
       return undefined;
     }
     this.#inDoubt ||= result.outcome === "unknown";
-    this.#number++;
     this.#ticket = ticket;
     this.#broken = [];
     const hintMs = result.retryAfterMs ?? 0;
@@ -130,10 +151,9 @@ export class Attempts<T> {
       this.#gateway = gateways.leave(this.#broken);
     }
     if (ending.how === "failed" && this.#broken.length <= Math.min(gateways.count, MOST_GATEWAYS_IN_A_ROW)) {
-      this.#number += mayHaveLeft ? 1 : 0;
+      this.#history.attempts -= mayHaveLeft ? 0 : 1;
       return afterBreak(mayHaveLeft ? ageMs : 0, this.#errand.patienceMs(), host.random());
     }
-    this.#number++;
     this.#broken = [];
     return afterSilence(this.#errand.patienceMs(), host.random());
   }

@@ -16,15 +16,15 @@ export function bearerOf(token: string): Bearer | undefined {
     : { subject: claims.sub, issuer: String(claims.iss), audiences: [claims.aud].flat().map(String) };
 }
 
-/** A valid token has exactly one audience that gives a role. So it is the same one if either list holds the other. */
+/** Whether the claims alone show it. */
 export function sameAccount(one: Bearer | undefined, other: Bearer | undefined): boolean {
+  return one !== undefined && one.subject === other?.subject && one.issuer === other.issuer && sameAudience(one, other);
+}
+
+/** A valid token has exactly one audience that gives a role. So it is the same one if either list holds the other. */
+export function sameAudience(one: Bearer, other: Bearer): boolean {
   const covers = (all: Bearer, some: Bearer): boolean => some.audiences.every((each) => all.audiences.includes(each));
-  return (
-    one !== undefined &&
-    one.subject === other?.subject &&
-    one.issuer === other.issuer &&
-    (covers(one, other) || covers(other, one))
-  );
+  return covers(one, other) || covers(other, one);
 }
 
 function decode(part: string): Record<string, unknown> | undefined {

@@ -1,4 +1,5 @@
 import { Attempts } from "./attempts.js";
+import { bindMembers } from "./bound.js";
 import { Errand, type Link, type SendOptions } from "./errand.js";
 import type { Operation, ValueOf } from "./operations.js";
 import type { Request } from "./request.js";
@@ -12,6 +13,7 @@ export class Call<Op extends Operation> {
   constructor(link: Link, request: Request<Op>) {
     this.#link = link;
     this.#request = request;
+    bindMembers(this, Call.prototype);
   }
 
   /** Sends it, and again whenever a retry is due, until there is a result or the patience ends. */

@@ -1,11 +1,13 @@
-import { bearerOf } from "./bearer.js";
+import { bindMembers } from "./bound.js";
 import { Call } from "./call.js";
 import { newKey } from "./dates.js";
 import { Errand, type Link, type SendOptions } from "./errand.js";
+import { follow } from "./follow.js";
 import { Gateways } from "./gateways.js";
 import { type Host, REAL_HOST } from "./host.js";
 import type { BodyOf, KeyedOperation, Operation, QueryOf, Schemas, ValueOf } from "./operations.js";
-import { entries, follow } from "./pages.js";
+import { ownWrites } from "./ownership.js";
+import { entries } from "./pages.js";
 import { keyClose, keyLookUp, path, type Request, request, type Target, withQuery } from "./request.js";
 import { TallowpayError } from "./result.js";
 import { checked, type Settings } from "./settings.js";
@@ -28,6 +30,7 @@ export class TallowpayClient {
       gateways: new Gateways(valid.urls, host),
       unfinished: settings.storage && new Unfinished(settings.storage),
     };
+    bindMembers(this, TallowpayClient.prototype);
   }
 
   /** Replaces all of the product. While it is on sale, use {@link changePrice} and {@link changeStock}. */
@@ -179,15 +182,13 @@ export class TallowpayClient {
 
   /**
    * Gives each page of events as it comes, empty ones too, until the signal ends it. It waits out outages, and throws a
-   * {@link TallowpayError} if waiting cannot help, as with a bad token or cursor.
+   * {@link TallowpayError} if waiting cannot help, as with a revoked token or a bad cursor.
    */
   followEvents({
     signal,
     ...query
   }: QueryOf<"listEvents"> & SendOptions = {}): AsyncGenerator<Schemas["Events"], void> {
-    const wait_ms = query.wait_ms ?? Number.POSITIVE_INFINITY;
-    const read = (after: string) => this.events({ ...query, after, wait_ms }).send({ signal });
-    return follow(this.#link.host, read, query.after ?? "", signal);
+    return this.#follow("listEvents", "/v1/events", query, (after) => ({ after }), signal);
   }
 
   /** As {@link followEvents}, for the {@link feed}. `since` counts only until there is a cursor. */
@@ -196,28 +197,44 @@ export class TallowpayClient {
     since,
     ...query
   }: QueryOf<"readFeed"> & SendOptions = {}): AsyncGenerator<ValueOf<"readFeed">, void> {
-    const wait_ms = query.wait_ms ?? Number.POSITIVE_INFINITY;
-    const read = (after: string) =>
-      this.feed({ ...query, wait_ms, ...(after === "" && since ? { since } : { after }) }).send({ signal });
-    return follow(this.#link.host, read, query.after ?? "", signal);
+    return this.#follow(
+      "readFeed",
+      "/v1/feed",
+      query,
+      (after) => (after === "" && since ? { since } : { after }),
+      signal,
+    );
   }
 
   /**
    * The writes of the token's account that are in the `storage` and not settled, oldest first. Send or close each. It
-   * throws a {@link TallowpayError} if there is no token.
+   * throws a {@link TallowpayError} if there is no token, or if the cluster must say whose a write is and does not answer.
    */
   async unfinished(options: SendOptions = {}): Promise<AnyWrite[]> {
     const link = this.#link;
     if (link.unfinished === undefined) {
       throw new TypeError("unfinished() needs the setting `storage`");
     }
-    const token = await new Errand(link, options).token();
+    const errand = new Errand(link, options);
+    const token = await errand.token();
     if (typeof token !== "string") {
       throw new TallowpayError(token);
     }
-    return link.unfinished
-      .of(bearerOf(token))
-      .map((stored) => new Write(link, stored.request, stored.createdMs, stored.owner) as AnyWrite);
+    const own = await ownWrites(errand, link.unfinished, token);
+    return own.map((stored) => new Write(link, stored.request, stored.createdMs, stored) as AnyWrite);
+  }
+
+  #follow<Op extends "listEvents" | "readFeed">(
+    operation: Op,
+    route: string,
+    query: QueryOf<"listEvents" | "readFeed">,
+    placeOf: (cursor: string) => Record<string, string>,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<ValueOf<Op>, void> {
+    const { after, ...rest } = query;
+    const waiting = this.#waitingInTime({ ...rest, wait_ms: query.wait_ms ?? Number.POSITIVE_INFINITY });
+    const from = (cursor: string) => request(operation, "GET", withQuery(route, { ...waiting, ...placeOf(cursor) }));
+    return follow(this.#link, { after: after ?? "", waitMs: waiting.wait_ms, from }, { signal });
   }
 
   #waitingInTime<Query extends { wait_ms?: number }>(query: Query): Query {

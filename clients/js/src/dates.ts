@@ -37,6 +37,9 @@ export function newKey(unixMs: number): string {
   const fields = new DataView(bytes.buffer);
   fields.setBigUint64(0, (BigInt(dateOf(unixMs)) << 16n) | 0x7000n | (fields.getBigUint64(0) & 0xfffn));
   fields.setUint8(8, 0x80 | (fields.getUint8(8) & 0x3f));
-  const hex = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-  return hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  return hex(bytes).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+export function hex(bytes: Uint8Array): string {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }

@@ -115,7 +115,7 @@ export class Gateways {
 
   async #isReady(gateway: Gateway): Promise<boolean> {
     const probe = await within(this.#host, PROBE_MS, undefined, async (signal) => {
-      const response = await this.#host.fetch(`${gateway.url}/readyz`, { signal });
+      const response = await this.#host.fetch(`${gateway.url}/readyz`, { signal, cache: "no-store" });
       await response.text();
       gateway.heardAtMs = this.#host.steadyMs();
       return response.ok;

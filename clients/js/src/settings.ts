@@ -23,6 +23,8 @@ export interface Settings {
 export interface CheckedSettings {
   urls: string[];
   token: () => string | Promise<string>;
+  /** Whether asking again can give another token. */
+  renewsToken: boolean;
   patienceMs: number;
   budgetMs: number;
 }
@@ -43,6 +45,7 @@ export function checked({ gateways, token, patienceMs = 30_000, budgetMs = 30_00
   return {
     urls: gateways.map(baseOf),
     token: typeof token === "string" ? () => token : token,
+    renewsToken: typeof token === "function",
     patienceMs: Math.min(positive("patienceMs", patienceMs), LONGEST_PATIENCE_MS),
     budgetMs: Math.min(positive("budgetMs", budgetMs), LONGEST_BUDGET_MS),
   };

@@ -1,4 +1,4 @@
-import { type Bearer, sameAccount } from "./bearer.js";
+import type { Bearer } from "./bearer.js";
 import type { KeyedOperation } from "./operations.js";
 import type { Request } from "./request.js";
 import type { WriteStorage } from "./settings.js";
@@ -9,6 +9,10 @@ export interface StoredWrite {
   request: Request<KeyedOperation> & { key: string };
   owner: Bearer;
   createdMs: number;
+  /** When it was first sent. */
+  beganMs?: number | undefined;
+  /** The accounts that may be its owner's, and in which its key is settled without effect. */
+  closedFor?: Bearer[];
 }
 
 /** The writes that may have been sent and are not settled. Each has an item of its own, so tabs can share a storage. */
@@ -25,16 +29,33 @@ export class Unfinished {
   }
 
   forget(write: StoredWrite): void {
-    this.#storage.removeItem(nameOf(write));
+    tidy(() => this.#storage.removeItem(nameOf(write)));
+  }
+
+  amend(write: StoredWrite, changes: Partial<StoredWrite>): StoredWrite {
+    const amended = { ...write, ...changes };
+    tidy(() => {
+      this.keep(amended);
+      if (nameOf(amended) !== nameOf(write)) {
+        this.forget(write);
+      }
+    });
+    return amended;
   }
 
   /** Oldest first. */
-  of(owner: Bearer | undefined): StoredWrite[] {
+  all(): StoredWrite[] {
     return Array.from({ length: this.#storage.length }, (_, index) => this.#storage.key(index))
       .flatMap((name) => (name?.startsWith(PREFIX) ? read(this.#storage.getItem(name)) : []))
-      .filter((write) => sameAccount(write.owner, owner))
       .sort((one, other) => one.createdMs - other.createdMs);
   }
+}
+
+/** If the storage fails, the item stays as it was, and the next page only asks about it again. */
+function tidy(change: () => void): void {
+  try {
+    change();
+  } catch {}
 }
 
 /** Another request under the same key must not take the first one's place. */

@@ -1,5 +1,6 @@
-import { Attempts } from "./attempts.js";
+import { Attempts, type History } from "./attempts.js";
 import { type Bearer, bearerOf, sameAccount } from "./bearer.js";
+import { bindMembers } from "./bound.js";
 import { Errand, type Link, type SendOptions } from "./errand.js";
 import type { BodyOf, KeyedOperation, ValueOf } from "./operations.js";
 import { flawOfKey, keyClose, type Request } from "./request.js";
@@ -34,16 +35,20 @@ export class Write<Op extends KeyedOperation> {
   #owner: Bearer | undefined;
   /** The sends that have begun and have not ended in a refusal. */
   #unrefused: number;
+  /** A second send is a retry, and says so. */
+  #history: History | undefined;
 
-  /** With an owner, it is one that an earlier page may have sent. */
-  constructor(link: Link, request: Request<Op> & { key: string }, createdMs: number, owner?: Bearer) {
+  /** A stored one may have been sent by an earlier page. */
+  constructor(link: Link, request: Request<Op> & { key: string }, createdMs: number, stored?: StoredWrite) {
     this.operation = request.operation;
     this.key = request.key;
     this.createdMs = createdMs;
     this.#link = link;
     this.#request = request;
-    this.#owner = owner;
-    this.#unrefused = owner === undefined ? 0 : 1;
+    this.#owner = stored?.owner;
+    this.#unrefused = stored === undefined ? 0 : 1;
+    this.#history = stored && { beganMs: stored.beganMs ?? createdMs, attempts: 1 };
+    bindMembers(this, Write.prototype);
   }
 
   /** A copy of what it sends. */
@@ -61,7 +66,7 @@ export class Write<Op extends KeyedOperation> {
     const errand = new Errand(this.#link, options);
     this.#unrefused++;
     const token = this.#flaw() ?? (await this.#ownersToken(errand));
-    const result = typeof token === "string" ? (this.#keep() ?? (await this.#attempts(errand).run(token))) : token;
+    const result = typeof token === "string" ? await this.#keepAndSend(errand, token) : token;
     this.#forgetIfOver(result);
     return result.outcome === "refused" && --this.#unrefused > 0 ? { ...result, outcome: "unknown" } : result;
   }
@@ -94,11 +99,14 @@ export class Write<Op extends KeyedOperation> {
     }
     // The key is settled, so this can only be a replay.
     const renewed = await errand.renewed(token);
-    return typeof renewed === "string" ? this.#attempts(errand).run(renewed) : renewed;
+    return typeof renewed === "string" ? new Attempts<ValueOf<Op>>(errand, this.#request).run(renewed) : renewed;
   }
 
-  #attempts(errand: Errand): Attempts<ValueOf<Op>> {
-    return new Attempts(errand, this.#request);
+  async #keepAndSend(errand: Errand, token: string): Promise<Result<ValueOf<Op>>> {
+    if (!this.#history?.attempts) {
+      this.#history = { beganMs: this.#link.host.wallMs(), attempts: 0 };
+    }
+    return this.#keep() ?? new Attempts<ValueOf<Op>>(errand, this.#request, this.#history).run(token);
   }
 
   #flaw(): Failed | undefined {
@@ -139,7 +147,8 @@ export class Write<Op extends KeyedOperation> {
   }
 
   #stored(): StoredWrite | undefined {
-    return this.#owner && { request: this.#request, owner: this.#owner, createdMs: this.createdMs };
+    const [owner, beganMs] = [this.#owner, this.#history?.beganMs];
+    return owner && { request: this.#request, owner, createdMs: this.createdMs, beganMs };
   }
 }
 

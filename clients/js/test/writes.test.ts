@@ -1,9 +1,22 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
+import type { Result } from "../src/index.js";
 import { gist } from "./kit/results.js";
 import { MemoryStorage } from "./kit/storage.js";
-import { tokenOf } from "./kit/tokens.js";
-import { BASKET, booked, EPOCH_MS, inTurn, PAID, problem, type Reply, silence, World } from "./kit/world.js";
+import { providersToken, tokenOf } from "./kit/tokens.js";
+import {
+  BASKET,
+  booked,
+  EPOCH_MS,
+  inTurn,
+  PAID,
+  problem,
+  type Reply,
+  type Server,
+  silence,
+  World,
+} from "./kit/world.js";
 
 const closedAs = (state: string): Reply => ({ status: 200, headers: { Outcome: "applied" }, body: { state } });
 
@@ -83,3 +96,72 @@ test("a write that cannot be stored is not sent", async () => {
   assert.equal(gist(await world.run(world.client({ storage }).checkout(BASKET).send())), "refused not_stored");
   assert.equal(world.sent.length, 0);
 });
+
+test("a storage that cannot forget does not hide the receipt", async () => {
+  const storage = Object.assign(new MemoryStorage(), { removeItem: () => assert.fail("broken") });
+  const world = new World(inTurn(PAID, closedAs("applied"), PAID));
+  const write = world.client({ storage }).checkout(BASKET);
+
+  assert.equal(gist(await world.run(write.send())), "applied");
+  assert.equal(gist(await world.run(write.close())), "applied");
+});
+
+test("a client, a call and a write work behind a proxy", async () => {
+  const world = new World(inTurn(PAID, PAID, closedAs("not_applied")));
+  const client = new Proxy(world.client(), {});
+  const write = new Proxy(new Proxy(client.checkout(BASKET), {}).withKey("k"), {});
+
+  assert.deepEqual(write.body, BASKET);
+  assert.equal(gist(await world.run(new Proxy(client.cart(), {}).send())), "applied");
+  assert.equal(gist(await world.run(write.send())), "applied");
+  assert.equal(gist(await world.run(write.close())), "not_applied key_closed");
+});
+
+test("a second send is a retry with the first one's date, also after a reload", async () => {
+  const storage = new MemoryStorage();
+  const world = new World(silence);
+  const write = world.client({ storage }).checkout(BASKET);
+  await world.run(world.pause(5_000));
+  await world.run(write.send());
+  await world.run(write.send());
+  const [found] = await world.client({ storage }).unfinished();
+  await world.run<unknown>(found?.send() ?? assert.fail());
+
+  assert.deepEqual(world.header("Attempt"), ["1", "2", "2"]);
+  assert.deepEqual([...new Set(world.header("Began-Ms"))], [String(EPOCH_MS + 5_000)]);
+});
+
+const OLD = providersToken("https://login.example/", ["shop", "x"], "auth0|abc");
+const MOVED = providersToken("https://new.example/", ["shop", "x"], "auth0|abc");
+const OTHER_AUDIENCES = providersToken("https://login.example/", ["shop", "y"], "auth0|abc");
+const OLD_ID = "oidc-25e2e0e06c3def245e855ce03f10cbb6";
+
+for (const [name, before, after, id, state, listed] of [
+  ["its provider has moved", OLD, MOVED, OLD_ID, "never asked", 1],
+  ["its provider has moved back, and it has paid", MOVED, OLD, OLD_ID, "applied", 1],
+  ["its audiences have changed, and it has paid", OLD, OTHER_AUDIENCES, OLD_ID, "applied", 1],
+  ["another provider has the same `sub`", OLD, MOVED, "oidc-other", "not_applied", 0],
+] as const) {
+  test(`a stored write is ${listed ? "found" : "left to its owner"} if ${name}`, async (context) => {
+    // The real digest would take turns of the event loop, in which simulated time moves on.
+    const digest = async (_: string, data: Uint8Array) =>
+      Uint8Array.from(createHash("sha256").update(data).digest()).buffer;
+    context.mock.method(crypto.subtle, "digest", digest);
+    const storage = new MemoryStorage();
+    const cluster: Server = ({ url: { pathname } }) =>
+      pathname === "/v1/account" ? { status: 200, body: { id } } : pathname.endsWith("/close") ? closedAs(state) : PAID;
+    const world = new World(inTurn(silence, problem(503, "overloaded"), cluster));
+    await world.run(world.client({ storage, token: before }).checkout(BASKET).send());
+    const load = (token: string) => world.run(world.client({ storage, token }).unfinished());
+
+    await assert.rejects(load(after), /overloaded/);
+    assert.equal((await load(after)).length, listed);
+    const asked = world.sent.length;
+    const found = await load(after);
+    assert.deepEqual([found.length, world.sent.length], [listed, asked]);
+    for (const write of found) {
+      assert.equal(gist(await world.run<Result<unknown>>(write.send())), "applied");
+    }
+    assert.equal((await load(before)).length, 1 - listed);
+  });
+}

@@ -7,3 +7,9 @@ export function tokenOf(subject: string, expiry = 2 ** 32, key: Buffer | string 
     .join(".");
   return `${signed}.${createHmac("sha256", key).update(signed).digest("base64url")}`;
 }
+
+/** A provider's token, for a mock that checks no signature. */
+export function providersToken(iss: string, aud: string | string[], sub = "ann"): string {
+  const parts = [{ alg: "RS256" }, { iss, aud, sub }, "unsigned"];
+  return parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+}

@@ -11,6 +11,7 @@ export interface Sent {
   method: string;
   headers: Record<string, string | undefined>;
   body: string | null;
+  cache: string | undefined;
 }
 
 export interface Reply {
@@ -62,8 +63,8 @@ export class World implements Host {
   }
 
   async fetch(url: string, init: RequestInit): Promise<Response> {
-    const { method = "GET", headers = {}, body = null } = init;
-    const sent = { atMs: this.#nowMs, url: new URL(url), method, headers, body } as Sent;
+    const { method = "GET", headers = {}, body = null, cache } = init;
+    const sent = { atMs: this.#nowMs, url: new URL(url), method, headers, body, cache } as Sent;
     this.sent.push(sent);
     const reply = await this.#server(sent, this);
     const text = typeof reply.body === "string" ? reply.body : JSON.stringify(reply.body);

@@ -1,9 +1,9 @@
-import { isSettled, orThrow, TallowpayClient } from "@tallowpay/client";
+import { orThrow, TallowpayClient } from "@tallowpay/client";
 import { busy, button, element, fill, money } from "./view.js";
 
 const token = sessionStorage.getItem("token");
 const { gateways, products } = await (await fetch("/api/shop")).json();
-const client = token && new TallowpayClient({ gateways, token, storage: sessionStorage });
+const client = token && new TallowpayClient({ gateways, token });
 
 /** One for each seller in the cart, once the shopper has reviewed it. */
 let offers = [];
@@ -17,21 +17,31 @@ async function askShop(path, body = {}) {
 }
 
 const read = async (call) => orThrow(await call.send());
-const nameOf = (merchant, sku) => products.find((one) => one.merchant === merchant && one.sku === sku).name;
+const nameOf = (merchant, sku) => products.find((one) => one.merchant === merchant && one.sku === sku)?.name ?? sku;
+
+/** Undefined if its seller has removed it. */
+async function onSale(product) {
+  const result = await client.showProduct(product).send();
+  return result.problem?.code === "unknown_product" ? undefined : orThrow(result);
+}
 
 async function refresh() {
-  const [cart, { orders }, ...shown] = await Promise.all(
-    [client.cart(), client.orders({ order: "newest" }), ...products.map((one) => client.showProduct(one))].map(read),
-  );
+  const [cart, { orders }, ...shown] = await Promise.all([
+    read(client.cart()),
+    read(client.orders({ order: "newest" })),
+    ...products.map(onSale),
+  ]);
   const edit = (label, write) => button(label, () => act("Saving…", () => changeCart(write())));
   fill(
     "products",
-    shown.map(({ merchant, sku, price, sold_out }) => [
-      nameOf(merchant, sku),
-      merchant,
-      money(price),
-      sold_out ? "Sold out" : edit("Add", () => client.addToCart({ merchant, sku, quantity: 1 })),
-    ]),
+    shown
+      .filter(Boolean)
+      .map(({ merchant, sku, price, sold_out }) => [
+        nameOf(merchant, sku),
+        merchant,
+        money(price),
+        sold_out ? "Sold out" : edit("Add", () => client.addToCart({ merchant, sku, quantity: 1 })),
+      ]),
   );
   fill(
     "cart",
@@ -53,7 +63,7 @@ async function refresh() {
     orders.map(({ merchant, total, state }) => [merchant, money(total), state]),
   );
   element("review").disabled = cart.items.length === 0;
-  element("pay").disabled = offers.length === 0 && !orders.some(({ state }) => state === "unfunded");
+  element("pay").disabled = offers.length === 0;
 }
 
 async function changeCart(write) {
@@ -62,7 +72,8 @@ async function changeCart(write) {
 }
 
 async function review() {
-  await finishWrites();
+  offers = [];
+  await askShop("payments");
   const { items } = await read(client.cart());
   const code = element("code").value.trim();
   offers = await Promise.all(
@@ -73,25 +84,21 @@ async function review() {
   );
 }
 
-/** First each seller's order takes its stock, and leaves the cart. Then the card pays every order that is unfunded. */
+/** The server does the rest, whatever becomes of this page. If no answer comes, pressing Pay again is safe. */
 async function pay() {
-  const payments = offers.splice(0).map((offer) => client.payOffer(offer, { clear_cart: "bought" }).send());
-  const declined = (await Promise.all(payments)).find(({ outcome }) => outcome === "not_applied");
-  await finishWrites();
-  const card = element("card").value;
-  for await (const { order_id, state } of client.allOrders()) {
-    if (state === "unfunded") await askShop("payments", { order_id, card });
-  }
-  return declined ? `One seller's order was not placed: ${declined.problem.code}.` : "Thank you.";
+  const shown = offers.map(({ id, merchant }) => ({ id, merchant }));
+  const purchases = await askShop("payments", { offers: shown, card: element("card").value });
+  offers = [];
+  return sayHowItWent(purchases);
 }
 
-/** A reload or an outage can leave a checkout in doubt. Another offer for the same cart would then be a second order. */
-async function finishWrites() {
-  for (const write of await client.unfinished()) {
-    if (!isSettled(await write.send()) && !isSettled(await write.close())) {
-      throw new Error("We cannot tell yet whether your order was placed. Please reload in a moment.");
-    }
-  }
+function sayHowItWent(purchases) {
+  const texts = purchases.map(({ merchant, outcome, reason }) => {
+    if (outcome === "paid") return `${merchant}: Thank you.`;
+    if (outcome === "failed") return `${merchant}: ${reason} Nothing was charged.`;
+    return `${merchant}: Your payment is still under way. Please reload in a moment.`;
+  });
+  return texts.join(" ");
 }
 
 function act(message, action) {
@@ -114,4 +121,4 @@ element("review").onclick = () => act("Adding up…", review);
 element("pay").onclick = () => act("Paying…", pay);
 element("sign-in").hidden = Boolean(client);
 document.querySelector("main").hidden = !client;
-await (client ? act("Loading…", finishWrites) : busy("", async () => ""));
+await (client ? act("Loading…", async () => sayHowItWent(await askShop("payments"))) : busy("", async () => ""));

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { TallowpayClient } from "@tallowpay/client";
+import { signToken } from "./tokens.js";
 
 const COMMAND = fileURLToPath(new URL("../../../tallowpay", import.meta.url));
 
@@ -23,23 +24,22 @@ cors_origins: ["${origin}"]
 export class Cluster {
   #folder = mkdtempSync(join(tmpdir(), "marketplace-"));
   dir = join(this.#folder, "cluster");
+  /** For the shop's own data, which is thrown away with it. */
+  shopDir = join(this.#folder, "shop");
   gateways = [];
+  keyFile;
 
   async up(origin) {
     const topology = join(this.#folder, "topology.yaml");
     await writeFile(topology, topologyFor(origin));
     await this.#run("up", "--topology", topology);
-    const { nodes } = JSON.parse(await readFile(join(this.dir, "cluster.json"), "utf8"));
+    const { nodes, token_key_file } = JSON.parse(await readFile(join(this.dir, "cluster.json"), "utf8"));
     this.gateways = nodes.filter((node) => node.tier === "gateway").map((node) => node.url);
+    this.keyFile = join(this.dir, token_key_file);
   }
 
-  /** It stands in for an identity provider. */
-  token(subject) {
-    return this.#run("token", subject);
-  }
-
-  async client(subject) {
-    return new TallowpayClient({ gateways: this.gateways, token: await this.token(subject) });
+  client(subject) {
+    return new TallowpayClient({ gateways: this.gateways, token: signToken(this.keyFile, subject) });
   }
 
   async down() {
@@ -48,7 +48,6 @@ export class Cluster {
   }
 
   async #run(verb, ...rest) {
-    const { stdout } = await promisify(execFile)(COMMAND, [verb, "--dir", this.dir, ...rest]);
-    return stdout.trim();
+    await promisify(execFile)(COMMAND, [verb, "--dir", this.dir, ...rest]);
   }
 }

@@ -1,28 +1,40 @@
-import { randomUUID } from "node:crypto";
 import { jsonRoutes, Refusal } from "./http.js";
 
-/** A card processor that keeps one charge for each order, in memory. It declines every card that ends in 0002. */
+/**
+ * A card processor that keeps its charges in memory, under the shop's own ids. Every call may be repeated. It declines each
+ * card that ends in 0002.
+ */
 export function mockProcessor() {
   const charges = new Map();
+  const refundKeys = new Set();
 
-  function authorise({ order_id, card, amount }) {
-    if (!charges.has(order_id)) {
-      if (String(card).endsWith("0002")) throw new Refusal(402, "The card was declined.");
-      charges.set(order_id, { id: randomUUID(), order_id, amount, state: "authorised" });
-    }
-    return charges.get(order_id);
+  function open(id, amount, state) {
+    if (!charges.has(id)) charges.set(id, { id, amount, state, refunded: 0 });
+    return charges.get(id);
   }
 
-  function end({ order_id }, state) {
-    const charge = charges.get(order_id);
+  function end(charge, state) {
     if (!["authorised", state].includes(charge?.state)) throw new Refusal(409, "No charge is authorised.");
     return Object.assign(charge, { state });
   }
 
+  function refund({ id, amount, key }) {
+    const charge = charges.get(id);
+    if (refundKeys.has(key)) return charge;
+    if (charge?.state !== "captured" || !(amount > 0 && charge.refunded + amount <= charge.amount)) {
+      throw new Refusal(409, "So much was not captured.");
+    }
+    refundKeys.add(key);
+    return Object.assign(charge, { refunded: charge.refunded + amount });
+  }
+
   return jsonRoutes({
-    "POST /authorise": authorise,
-    "POST /capture": (body) => end(body, "captured"),
-    "POST /release": (body) => end(body, "released"),
+    "POST /authorise": ({ id, card, amount }) => open(id, amount, card.endsWith("0002") ? "declined" : "authorised"),
+    "POST /capture": ({ id }) => end(charges.get(id), "captured"),
+    // It also bars an authorisation that is still on its way.
+    "POST /release": ({ id }) => end(open(id, 0, "released"), "released"),
+    "POST /refund": refund,
+    "POST /look-up": ({ id }) => charges.get(id) ?? { id, state: "unknown" },
     "GET /charges": () => [...charges.values()],
   });
 }

@@ -47,6 +47,10 @@ export class Cluster {
     return this.file.nodes.flatMap(({ tier, url }) => (tier === "gateway" && url ? [url] : []));
   }
 
+  get keyFile(): string {
+    return join(this.dir, this.file.token_key_file);
+  }
+
   token(subject: string, expiry?: number): string {
     return tokenOf(subject, expiry, this.key);
   }

@@ -2,20 +2,15 @@ import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { CHECKOUT } from "../kit/places.js";
+import { type Charge, cardTests } from "./cards.js";
 import { Cluster, until, value } from "./cluster.js";
 import { launchChromium } from "./storefront.js";
-
-interface Charge {
-  order_id: string;
-  amount: number;
-  state: string;
-}
 
 describe("examples/marketplace, in Chromium", { timeout: 600_000 }, () => {
   /** What the example has said, by the first word of each line. */
@@ -57,6 +52,7 @@ describe("examples/marketplace, in Chromium", { timeout: 600_000 }, () => {
   const press = (name: string): Promise<void> => page.getByRole("button", { name, exact: true }).click();
   const add = (name: string): Promise<void> =>
     page.locator("#products tr", { hasText: name }).locator("button").click();
+  const status = (): Promise<string> => page.getByRole("status").innerText();
   const charges = async (): Promise<Charge[]> => (await fetch(place("Processor"))).json();
 
   /** Once the page has finished what it is doing. */
@@ -71,15 +67,16 @@ describe("examples/marketplace, in Chromium", { timeout: 600_000 }, () => {
     await Promise.all([meanwhile(), ended]);
   }
 
-  /** As a shopper does when a busy machine has turned a step away. */
-  async function payUntilDone(): Promise<void> {
-    for (let tries = 0; (await rows("orders")).some((row) => row.endsWith("unfunded")); tries++) {
-      assert.ok(tries < 5, await page.getByRole("status").innerText());
-      await press("Pay");
+  /** As a shopper does whom a busy machine has kept waiting. */
+  async function reloadUntilDone(): Promise<void> {
+    await until(async () => (await charges()).every(({ state }) => state !== "authorised"));
+    for (let tries = 0; (await rows("products")).length === 0 || (await status()).includes("under way"); tries++) {
+      assert.ok(tries < 5, await status());
+      await page.reload();
     }
   }
 
-  test("two sellers are paid once each, with tax and a discount, through a 4 s stall of the ledger", async () => {
+  test("two sellers are paid once each, with tax and a discount, through a stall of the ledger and a reload", async () => {
     for (const product of ["Sencha", "Sencha", "Teapot"]) {
       await add(product);
     }
@@ -92,10 +89,10 @@ describe("examples/marketplace, in Chromium", { timeout: 600_000 }, () => {
 
     await stallLedger(async () => {
       await press("Pay");
-      await page.waitForFunction(() => sessionStorage.length === 3);
+      await until(async () => (await charges()).length === 2);
       await page.reload();
     });
-    await payUntilDone();
+    await reloadUntilDone();
 
     assert.deepEqual(await rows("orders"), ["pottery | €68.80 | paid", "teahouse | €29.92 | paid"]);
     assert.deepEqual(await rows("cart"), []);
@@ -107,36 +104,56 @@ describe("examples/marketplace, in Chromium", { timeout: 600_000 }, () => {
     assert.equal((await value(cluster.client("merchant:teahouse").account())).balance, 2992n - 108n);
   });
 
-  test("a declined card can be followed by another, whose funding meets a stall and is sent twice", async () => {
-    await add("Assam");
+  test("after a declined card, the next pays only what is shown, once, though its payment is sent twice", async () => {
+    await add("Stoneware cup");
     await press("Review");
     await page.getByLabel("Card").fill("4000 0000 0000 0002");
     await press("Pay");
-    assert.ok((await rows("orders")).includes("teahouse | €14.80 | unfunded"));
-    assert.equal(await page.getByRole("status").innerText(), "The card was declined.");
+    assert.equal((await rows("orders")).length, 2);
+    assert.equal(await status(), "pottery: The card was declined. Nothing was charged.");
 
+    await press("Remove");
+    await add("Assam");
+    await press("Review");
+    assert.deepEqual(await rows("offers"), ["teahouse | goods €9.00, tax €1.80, shipping €4.00 | €14.80"]);
     await page.getByLabel("Card").fill("4242 4242 4242 4242");
     await page.route("**/api/payments", (route) => stallLedger(() => Promise.all([route.fetch(), route.continue()])), {
       times: 1,
     });
     await press("Pay");
-    await payUntilDone();
+    await until(async () => (await charges()).length > 3);
+    await reloadUntilDone();
 
     assert.deepEqual(
       (await charges()).slice(2).map(({ amount, state }) => `${amount} ${state}`),
-      ["1480 captured"],
+      ["2200 declined", "1480 captured"],
     );
     assert.equal((await value(cluster.client("merchant:teahouse").account())).balance, 2884n + 1480n - 45n);
     assert.ok((await rows("products")).includes("Teapot, one of a kind | pottery | €60.00 | Sold out"));
   });
 
-  test("the server hears of each funding in the feed, and signing out revokes the token", async () => {
-    const funded = (await charges()).map(({ order_id }) => `funding ${order_id}`);
-    await until(() => funded.every((event) => said.get("Feed")?.some((line) => line.endsWith(event))));
+  test("a server that is killed comes back with its guests, and a removed product leaves the others on sale", async () => {
+    await until(() => new Set(said.get("Ship")).size === 3);
+    process.kill(Number(place("Server").split(" ")[1]), "SIGKILL");
+    await value(cluster.client("merchant:pottery").removeProduct("cup"));
+    await until(() => said.get("Shop")?.length === 2);
 
+    await until(() => page.reload().then(async () => (await rows("products")).length === 3));
+    assert.equal(await status(), "");
+  });
+
+  test("signing out revokes the token", async () => {
     const token = await page.evaluate(() => sessionStorage.getItem("token"));
     await press("Sign out");
     const read = () => fetch(`${cluster.gateways[0]}/v1/cart`, { headers: { Authorization: `Bearer ${token}` } });
     await until(async () => (await read()).status === 401);
   });
+
+  describe("its server's cards", () =>
+    cardTests(() => ({
+      cluster,
+      charges,
+      processor: new URL(place("Processor")).origin,
+      folder: dirname(place("Cluster")),
+    })));
 });

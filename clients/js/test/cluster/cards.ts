@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { bearerOf } from "../../src/bearer.js";
 import type { Schemas } from "../../src/index.js";
 
 import { type Cluster, until, value } from "./cluster.js";
@@ -25,7 +26,7 @@ const STEPS = {
   checkout: /^POST \/v1\/checkouts/,
   funding: /^POST \/v1\/orders\/.*\/fund/,
   capture: /^POST \/capture/,
-  "read of the order": /^GET \/v1\/orders\//,
+  "read of the order": /^GET \/v1\/orders\/.*SHOPPER/,
   refund: /^POST \/refund/,
 };
 
@@ -68,8 +69,7 @@ export function cardTests(example: () => Example): void {
 
   const cardComesTo = (shown: Shown, expected: string) => until(async () => (await cardOf(shown)) === expected);
 
-  async function buy(shop: ShopServer, terms: { hold_s?: number } = {}) {
-    const { sku, token, shown } = await review(shop, terms);
+  async function buy(shop: ShopServer, { sku, token, shown }: Awaited<ReturnType<typeof review>>) {
     await shop.pay(token, shown);
     await until(async () => (await cardOf(shown)).startsWith("paid"));
     return { shown, order_id: (await orderOf(sku))?.order_id ?? assert.fail() };
@@ -82,17 +82,20 @@ export function cardTests(example: () => Example): void {
 
         for (const [step, call] of Object.entries(STEPS)) {
           await context.test(step, async () => {
-            shop.failNext(call, fault);
+            const reviewed = await review(shop);
+            const { sku, token, shown } = reviewed;
+            // Earlier orders are still being read. An order's id has its shopper's in it.
+            const shopper = bearerOf(token)?.subject.replace("shopper:", "") ?? "";
+            shop.failNext(new RegExp(call.source.replace("SHOPPER", shopper)), fault);
             if (step === "authorisation" && fault === "crash before") {
               // The card's number went with the server.
-              const { sku, token, shown } = await review(shop);
               await shop.pay(token, shown);
               await cardComesTo(shown, "released");
               await shop.deliverLostRequests();
               assert.deepEqual([await cardOf(shown), await orderOf(sku)], ["released", undefined]);
               return;
             }
-            const { shown, order_id } = await buy(shop);
+            const { order_id } = await buy(shop, reviewed);
             await until(() => shop.shipped.has(order_id));
             for (const left of [TOTAL - 400, TOTAL - 800]) {
               await value(seller().refund({ order_id, amount: 400 }));
@@ -118,13 +121,8 @@ export function cardTests(example: () => Example): void {
 
   test("a held order ships only once it is captured, and the card gets back what the seller does not keep", async () => {
     const shop = anyShop();
-    const hold = { hold_s: 600 };
-    const [kept, captured, voided, expired] = [
-      await buy(shop, hold),
-      await buy(shop, hold),
-      await buy(shop, hold),
-      await buy(shop, { hold_s: 1 }),
-    ];
+    const hold = async (hold_s: number) => buy(shop, await review(shop, { hold_s }));
+    const [kept, captured, voided, expired] = [await hold(600), await hold(600), await hold(600), await hold(1)];
     await value(seller().capture(captured.order_id, 1_000));
     await value(seller().voidHold(voided.order_id));
     await cardComesTo(captured.shown, "paid 1000");

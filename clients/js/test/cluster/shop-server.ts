@@ -54,7 +54,8 @@ export class ShopServer {
 
   async ask<T>(path: string, token: string, body: object = {}): Promise<{ status: number; body: T }> {
     await until(() => this.#url !== "");
-    const init = { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) };
+    const headers = { Authorization: `Bearer ${token}`, Connection: "close" };
+    const init = { method: "POST", headers, body: JSON.stringify(body) };
     const answer = await fetch(`${this.#url}/api/${path}`, init);
     return { status: answer.status, body: (await answer.json()) as T };
   }

@@ -22,6 +22,11 @@ final class SlotBlocks {
         }
     }
 
+    private interface Earliness {
+        /** If a block is, so are those before it. */
+        boolean isEarly(int number) throws IOException, Lacking;
+    }
+
     /** So many cost little more to look up than one. */
     private static final int PLACES_AT_ONCE = 64;
 
@@ -69,29 +74,38 @@ final class SlotBlocks {
     }
 
     /**
-     * The first block that may have an event of that time or later. A block tells only when its segment began, and a segment ends
-     * before the next begins. So that is the first block of the last segment that began earlier.
+     * The first block that may have an event of that time or later. The segments' dates rule out most without a look at a block. They
+     * may be late, and a block tells only when its segment began, which is after the one before it ended. So among the rest, that
+     * is the first block of the last segment that began earlier.
      *
-     * @param low no earlier block has one
+     * @param least no earlier block has one
      */
-    int firstFrom(long timeMs, int low) throws IOException, Lacking {
-        if (timeMs == 0 || count - low <= NOT_WORTH_A_SEARCH) {
+    int firstFrom(long timeMs, int least) throws IOException, Lacking {
+        if (timeMs == 0) {
+            return least;
+        }
+        int low = afterLast(number -> snapshot.endsBy(place(number), timeMs), least, count);
+        if (count - low <= NOT_WORTH_A_SEARCH) {
             return low;
         }
         int later = firstBegunFrom(timeMs, low, count);
         return later == low ? low : firstBegunFrom(baseOf(later - 1), low, later - 1);
     }
 
-    /** It gallops back from the end, since most readers are near it, and the archive has the beginning. */
     private int firstBegunFrom(long timeMs, int first, int end) throws IOException, Lacking {
+        return afterLast(number -> baseOf(number) < timeMs, first, end);
+    }
+
+    /** It gallops back from the end, since most readers are near it, and the archive has the beginning. */
+    private static int afterLast(Earliness block, int first, int end) throws IOException, Lacking {
         int low = first;
         int high = end;
         for (long step = 1; low < high; step = Math.min(2 * step, Integer.MAX_VALUE)) {
             int probe = (int) Math.max(high - step, (low + high) >>> 1);
-            if (baseOf(probe) >= timeMs) {
-                high = probe;
-            } else {
+            if (block.isEarly(probe)) {
                 low = probe + 1;
+            } else {
+                high = probe;
             }
         }
         return low;

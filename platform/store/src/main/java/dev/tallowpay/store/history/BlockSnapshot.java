@@ -80,6 +80,12 @@ public final class BlockSnapshot {
         return places;
     }
 
+    /** Whether all of the block is known to have been posted before that time. Then so were the slot's earlier ones. */
+    public boolean endsBy(BlockPlace place, long timeMs) {
+        long untilMs = segmentOf(place).getUntilMs();
+        return untilMs != 0 && untilMs <= timeMs;
+    }
+
     public boolean needsDownload(BlockPlace place) {
         return !segmentOf(place).hasLocal() && source.downloaded.get(place) == null;
     }

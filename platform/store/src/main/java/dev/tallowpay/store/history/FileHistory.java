@@ -194,6 +194,12 @@ public final class FileHistory implements History {
     }
 
     @Override
+    public void date(long sealedUntilMs, long untilMs) {
+        change(0, () -> writer.date(sealedUntilMs, untilMs));
+        queue.add(this::publish);
+    }
+
+    @Override
     public boolean take(ByteString bytes) {
         HistoryPiece piece = Pieces.parse(bytes);
         if (piece != null) {

@@ -101,6 +101,14 @@ public interface History extends AutoCloseable {
     }
 
     /**
+     * Notes when the finished segments end that have no such date yet, so that a reader can pass over them without the archive.
+     *
+     * @param sealedUntilMs all of the segment that was just sealed was posted earlier
+     * @param untilMs and so was all of any other
+     */
+    default void date(long sealedUntilMs, long untilMs) {}
+
+    /**
      * Takes a piece of another group's {@link #export}. Drop its slots before the first, and keep their order.
      *
      * @return false if it is malformed, and nothing was taken

@@ -56,6 +56,7 @@ final class HistoryWriter implements AutoCloseable {
     private volatile boolean digestsInPages;
     private long sealedBefore;
 
+    private int lastSealed = Contents.NO_SEGMENT;
     private int receiving;
     private final List<BlockFrame> received = new ArrayList<>();
     private int receivedBytes;
@@ -146,10 +147,24 @@ final class HistoryWriter implements AutoCloseable {
             if (file.size() > 0) {
                 SegmentCopy copy = SegmentFiles.finish(file);
                 index.finish();
+                lastSealed = segments.size();
                 segments.add(SegmentRecord.newBuilder().setLocal(copy).build());
                 grown.forEach(extent -> slots.set(extent.getSlot(), extent));
             }
             sealedBefore = segment + 1;
+        }
+    }
+
+    void date(long sealedUntilMs, long untilMs) {
+        for (int id = 0; id < segments.size(); id++) {
+            SegmentRecord segment = segments.get(id);
+            if (id != receiving && segment.getUntilMs() == 0) {
+                segments.set(
+                        id,
+                        segment.toBuilder()
+                                .setUntilMs(id == lastSealed ? sealedUntilMs : untilMs)
+                                .build());
+            }
         }
     }
 
@@ -270,6 +285,7 @@ final class HistoryWriter implements AutoCloseable {
                     .setObject(object)
                     .setArchived(archived.getCopy())
                     .setForeign(true)
+                    .setUntilMs(archived.getUntilMs())
                     .build());
             return segments.size() - 1;
         });

@@ -71,6 +71,7 @@ final class Pieces {
         ArchivedSegment segment = ArchivedSegment.newBuilder()
                 .setObject(record.getObject())
                 .setCopy(record.getArchived())
+                .setUntilMs(record.getUntilMs())
                 .build();
         partFor(slot, segment.getSerializedSize() + FRAMING_BYTES)
                 .addBlocksBuilder()

@@ -62,6 +62,11 @@ public final class RecentHistory implements Unloading.Sealing {
 
     private volatile long neededFrom;
 
+    /** Nothing in the open segment is later. */
+    private long lastAddedMs;
+
+    private boolean hasDated;
+
     public RecentHistory(Path folder, History history, GroupRecord.Builder group, Arena memory) throws IOException {
         this.memory = memory;
         segments.add(new Segment(memory, hasher));
@@ -74,6 +79,7 @@ public final class RecentHistory implements Unloading.Sealing {
             files.load(name, segments.getLast());
         }
         neededFrom = group.getSearchedBefore();
+        lastAddedMs = group.getTimeMs();
     }
 
     public void addEntry(byte[] owner, long sequence, byte @Nullable [] keySerial, FlatEntry entry) {
@@ -88,6 +94,7 @@ public final class RecentHistory implements Unloading.Sealing {
     }
 
     private void note(byte[] owner, long sequence, Span message) {
+        lastAddedMs = group.getTimeMs();
         if (open().messageBytes() == 0) {
             group.setOpenSinceMs(group.getTimeMs());
         }
@@ -132,6 +139,10 @@ public final class RecentHistory implements Unloading.Sealing {
 
     /** Call after each log entry. */
     public void sealIfDue() {
+        // Earlier releases dated no segment.
+        if (!hasDated && group.getOpenSegment() > 0) {
+            date();
+        }
         int bytes = open().messageBytes();
         if (bytes >= SEGMENT_BYTES
                 || (open().itemBytes() >= ITEM_BYTES && group.getFormat() >= KnownCommands.ITEM_BYTES_FORMAT)
@@ -158,10 +169,16 @@ public final class RecentHistory implements Unloading.Sealing {
         }
         history.enterFormat(group.getFormat());
         history.seal(group.getOpenSegment(), group.getOpenSinceMs(), full::ownersOf);
+        date();
         files.forget();
         segments.addFirst(emptySegment());
         group.setOpenSegment(group.getOpenSegment() + 1);
         return group.getOpenSegment();
+    }
+
+    private void date() {
+        history.date(lastAddedMs + 1, group.getTimeMs() + 1);
+        hasDated = true;
     }
 
     /** A command has been searched for before this segment, or else not at all. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +54,22 @@ final class EntryChecksums {
 
     /** For any thread. See {@link StateMachine#checksumOf}. */
     OptionalInt of(long index) {
+        return of(index, this::page);
+    }
+
+    /** For the applying thread. It reads the table as any query does, so a page that cannot be read is not taken for a missing one. */
+    OptionalInt forAQuery(long index) {
+        return of(index, number -> {
+            byte[] page = recent.get(number);
+            return page != null ? page : table.get(key(number));
+        });
+    }
+
+    private OptionalInt of(long index, LongFunction<byte @Nullable []> pages) {
         if (index > lastIndex) {
             return OptionalInt.empty();
         }
-        byte[] page = page(index / PER_PAGE);
+        byte[] page = pages.apply(index / PER_PAGE);
         return page == null
                 ? OptionalInt.empty()
                 : OptionalInt.of(ByteBuffer.wrap(page).getInt(offset(index)));
@@ -64,7 +77,10 @@ final class EntryChecksums {
 
     private byte @Nullable [] page(long number) {
         try {
-            return recent.computeIfAbsent(number, _ -> table.database().fetch(key(number)));
+            // A read within the map's own lock would hold up the applying thread.
+            byte[] page = recent.get(number);
+            byte[] fetched = page == null ? table.database().fetch(key(number)) : null;
+            return fetched == null ? page : recent.computeIfAbsent(number, _ -> fetched);
         } catch (StorageException forTheScrubToFind) {
             return null;
         }

@@ -26,7 +26,7 @@ final class Shard implements AutoCloseable {
         parts = new Parts(id, record, storage.table(), storage.rows(), storage.history(), storage.recent());
         commands = new Commands(parts);
         checksums = new EntryChecksums(storage.table(), record.getAppliedIndex());
-        feed = new FeedPages(parts, storage.recent(), record, checksums::of);
+        feed = new FeedPages(parts, storage.recent(), record, checksums::forAQuery);
         queries = new Queries(parts, storage.table(), record, feed);
         search = new LeaderSearch(parts, storage.recent(), record);
     }

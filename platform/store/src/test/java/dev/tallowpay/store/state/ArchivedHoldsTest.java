@@ -4,17 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.store.api.v4.Answer;
-import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.Capture;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Decline;
-import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.api.v4.Reprieve;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.commands.Reprieves;
-import dev.tallowpay.store.history.History;
-import dev.tallowpay.store.history.LocalSegment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -52,15 +48,17 @@ class ArchivedHoldsTest {
         tickAt(0);
         sell(MERCHANT, "a");
         sell(MERCHANT, "b");
-        archiveAll();
+        replica.archiveAll();
 
         Request voiding = Build.write(MERCHANT, "v", Write.newBuilder().setVoidHold(Build.order(SHOPPER, "b")));
-        assertThat(asLeader(capture("c", "a")).getDecision().hasApplied()).isTrue();
-        assertThat(asLeader(voiding).getDecision().hasApplied()).isTrue();
-        assertThat(asLeader(capture("c", "a")).getDecision().getReplayed()).isTrue();
+        assertThat(replica.asLeader(capture("c", "a")).getDecision().hasApplied())
+                .isTrue();
+        assertThat(replica.asLeader(voiding).getDecision().hasApplied()).isTrue();
+        assertThat(replica.asLeader(capture("c", "a")).getDecision().getReplayed())
+                .isTrue();
         assertThat(replica.balance(MERCHANT)).isEqualTo(7);
         assertThat(replica.balance(SHOPPER)).isEqualTo(-7);
-        assertThatThrownBy(() -> asLeader(Build.refund(MERCHANT, "r", Build.order(SHOPPER, "a"), 1)))
+        assertThatThrownBy(() -> replica.asLeader(Build.refund(MERCHANT, "r", Build.order(SHOPPER, "a"), 1)))
                 .as("the sale is indeed out of reach")
                 .isInstanceOf(UncheckedIOException.class);
     }
@@ -69,7 +67,7 @@ class ArchivedHoldsTest {
     void aHoldThatEndsAfterTheLeadersLookHasEnded() throws IOException {
         tickAt(0);
         sell(MERCHANT, "a");
-        archiveAll();
+        replica.archiveAll();
 
         List<Answer> answers =
                 replica.apply(List.of(replica.prepare(capture("first", "a")), replica.prepare(capture("second", "a"))));
@@ -157,26 +155,5 @@ class ArchivedHoldsTest {
 
     private long held(String merchant) {
         return replica.ask(Build.account(merchant)).getFindings().getAccount().getHeld();
-    }
-
-    private Answer asLeader(Request command) {
-        return replica.apply(List.of(replica.prepare(command))).getFirst();
-    }
-
-    /** This state has no archive to read from. */
-    private void archiveAll() throws IOException {
-        replica.ask(Build.seal());
-        asLeader(Build.tick());
-        History history = replica.state().history().orElseThrow();
-        LocalSegment segment = history.localSegments().getFirst();
-        Archived.Builder archived = Archived.newBuilder()
-                .setSegment(segment.id())
-                .setObject(ObjectRef.newBuilder()
-                        .setSha256(segment.copy().getSha256())
-                        .setBytes(segment.copy().getBytes()));
-        asLeader(Build.command(Command.newBuilder().setArchived(archived)));
-        history.dropLocalCopy(segment.id());
-        history.awaitChanges();
-        replica.reopen();
     }
 }

@@ -12,10 +12,15 @@ import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Archived;
+import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Events;
+import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.history.History;
+import dev.tallowpay.store.history.LocalSegment;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.Records;
@@ -100,6 +105,27 @@ public final class Replica implements AutoCloseable {
     byte[] prepare(Request command) {
         AtomicBoolean first = new AtomicBoolean(true);
         return NotInMemory.await(() -> state.prepare(command.toByteArray(), first.getAndSet(false)));
+    }
+
+    Answer asLeader(Request command) {
+        return apply(List.of(prepare(command))).getFirst();
+    }
+
+    /** Seals, drops the local copy as if the segment were archived, and starts again. */
+    void archiveAll() throws IOException {
+        ask(Build.seal());
+        asLeader(Build.tick());
+        History history = state().history().orElseThrow();
+        LocalSegment segment = history.localSegments().getFirst();
+        Archived.Builder archived = Archived.newBuilder()
+                .setSegment(segment.id())
+                .setObject(ObjectRef.newBuilder()
+                        .setSha256(segment.copy().getSha256())
+                        .setBytes(segment.copy().getBytes()));
+        asLeader(Build.command(Command.newBuilder().setArchived(archived)));
+        history.dropLocalCopy(segment.id());
+        history.awaitChanges();
+        reopen();
     }
 
     /** Through the log or as a read. */

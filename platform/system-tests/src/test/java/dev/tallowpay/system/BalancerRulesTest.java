@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -308,6 +309,29 @@ class BalancerRulesTest {
             unfit.addAll(List.of("one", "three"));
             callUntil(nginx.url(), () -> probes.containsAll(List.of("GET /fitz one", "GET /fitz three")));
             assertThat(servers(nginx.url())).containsExactlyInAnyOrder("one", "two", "three");
+        }
+    }
+
+    /** nginx treats a probe as it would the request that it follows. */
+    @Test
+    void aGatewayThatIsFoundUnfitLosesItsShareOfTrafficThatHasOnlyWrites() throws Exception {
+        var probed = new AtomicBoolean();
+        String unfit = gateway(answering(201, "unfit"), probe -> {
+            answering(503, "unfit").handle(probe);
+            probed.set(true);
+        });
+        try (Nginx nginx = Nginx.start(
+                dir,
+                List.of(gateway(answering(201, "fit")), unfit),
+                "access_log off;",
+                text -> text.replace("fail_timeout=1s", "fail_timeout=1h"))) {
+            for (int round = 0; round < KEYS && !probed.get(); round++) {
+                servers(nginx.url());
+            }
+            // nginx may have yet to read that answer.
+            servers(nginx.url());
+
+            assertThat(servers(nginx.url())).containsExactly("fit");
         }
     }
 

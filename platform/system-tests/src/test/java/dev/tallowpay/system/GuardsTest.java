@@ -36,7 +36,9 @@ class GuardsTest extends CommandTest {
                 assertThat(refused.err()).contains("would lose its majority");
                 Eventually.until(
                         "the disk to be named",
-                        () -> facts(cluster, followers.getFirst()).path("disk_failing").asBoolean());
+                        () -> facts(cluster, followers.getFirst())
+                                .path("disk_failing")
+                                .asBoolean());
 
                 try (var _ = HungSyncs.of(cluster, followers.getLast())) {
                     Shell.Result check = tallowpay("status", "--dir", d, "--check");
@@ -79,8 +81,9 @@ class GuardsTest extends CommandTest {
     private record HungSyncs(Process tracer) implements AutoCloseable {
         static HungSyncs of(Cluster cluster, Slot replica) throws IOException {
             Path said = Files.createTempFile(cluster.dir().getParent(), "strace", ".log");
-            String command = "strace -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=300s -p "
-                    + cluster.pid(replica).orElseThrow();
+            String command =
+                    "strace -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=300s -p "
+                            + cluster.pid(replica).orElseThrow();
             var hung = new HungSyncs(new ProcessBuilder(command.split(" ", -1))
                     .redirectError(said.toFile())
                     .start());

@@ -27,6 +27,9 @@ final class Http2Upgrade {
     static @Nullable Http2Settings askedBy(ChannelHandlerContext context, HttpRequest head) {
         if (!head.headers().containsValue(HttpHeaderNames.UPGRADE, Http2CodecUtil.HTTP_UPGRADE_PROTOCOL_NAME, true)
                 || head.protocolVersion().equals(HttpVersion.HTTP_1_0)
+                // A balancer would tunnel the connection, and so tie its caller to this gateway.
+                || head.headers().contains("X-Forwarded-For")
+                || head.headers().contains("Forwarded")
                 || context.pipeline().get(SslHandler.class) != null) {
             return null;
         }

@@ -50,6 +50,20 @@ class UpgradeTest {
     }
 
     @Test
+    void aRequestThatCameThroughABalancerStaysInHttp1() throws IOException, InterruptedException {
+        URI document = URI.create("http://127.0.0.1:" + gateway.address().getPort() + "/openapi.json");
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpResponse<Void> response = client.send(
+                    HttpRequest.newBuilder(document)
+                            .header("X-Forwarded-For", "127.0.0.9")
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+
+            assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_1_1);
+        }
+    }
+
+    @Test
     void theRestFollowsOnceItHas() throws IOException, InterruptedException {
         URI document = URI.create("http://127.0.0.1:" + gateway.address().getPort() + "/openapi.json");
         try (HttpClient client = HttpClient.newHttpClient()) {

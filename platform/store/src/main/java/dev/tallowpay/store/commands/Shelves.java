@@ -124,10 +124,13 @@ public record Shelves(Rows rows, PublishedChanges published, Step step) {
         }
     }
 
-    /** Returns the new stock. What would take it below zero is owed. */
+    /** Returns the new stock. What would take it below zero is owed, and what a full shelf has no room for is dropped. */
     long add(byte[] merchant, ProductRecord record, long units) {
         long before = record.getProduct().getStock();
         long after = before - record.getOwed() + units;
+        if (step.format() >= KnownCommands.FULL_SHELF_FORMAT) {
+            after = Math.min(after, Math.max(before, MOST_UNITS));
+        }
         Product product =
                 record.getProduct().toBuilder().setStock(Math.max(0, after)).build();
         rows.put(

@@ -53,6 +53,9 @@ public final class KnownCommands {
     /** From this one on, no command inherits from an earlier entry, and digests cover all of the group's own state. */
     public static final int REPLAY_FORMAT = 8;
 
+    /** From this one on, units that return to a full shelf are dropped. */
+    public static final int FULL_SHELF_FORMAT = 8;
+
     /** From this one on, slots take along their group's grace and its fence for all reservations. */
     public static final int BINDINGS_FORMAT = 8;
 
@@ -160,6 +163,7 @@ public final class KnownCommands {
             Shipment 14 15
             SlotsGrace 1 2
             Grace 1 2
+            Reprieve 3
             """;
 
     public static final KnownCommands OF_THIS_BUILD =

@@ -148,6 +148,31 @@ class ShopLimitsTest {
     }
 
     @Test
+    void unitsThatReturnRaiseNoStockAboveItsLimit() {
+        long most = 1_000_000_000_000L;
+        stock(MERCHANT, most);
+        Request checkout = held("k");
+        long id = merchants.ask(reserveFor(checkout)).getReserved().getReservation();
+        shoppers.decide(changed(checkout, write -> write.getCheckoutBuilder().setReservation(id)));
+        shoppers.settleWith(merchants);
+        assertThat(changeStock("refill", 1).getDecision().getApplied().getStock())
+                .isEqualTo(most);
+
+        assertThat(merchants.decide(
+                        Build.write(MERCHANT, "void", Write.newBuilder().setVoidHold(Build.order(SHOPPER, "k")))))
+                .isEqualTo(Outcome.APPLIED);
+
+        assertThat(changeStock("take", -1).getDecision().getApplied().getStock())
+                .isEqualTo(most - 1);
+    }
+
+    private Answer changeStock(String key, long change) {
+        Write.Builder write = Write.newBuilder();
+        write.getChangeStockBuilder().setSku("tea").setChange(change);
+        return merchants.ask(Build.write(MERCHANT, key, write));
+    }
+
+    @Test
     void oneMerchantsOpenReservationsAreBoundedAndLeaveRoomForOthers() throws IOException {
         stock(MERCHANT, 1_000_000);
         stock(MERCHANTS.getLast(), 1);

@@ -26,6 +26,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,12 +161,9 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public List<Prepared> prepare(List<byte[]> commands, boolean fetchRows) {
         List<Prepared> searched = ifOpen(shard -> shard.search().prepare(commands, fetchRows), List.of());
-        // A state that is not open searches nothing, and leaves that to each replica.
-        return searched.isEmpty()
-                ? commands.stream()
-                        .<Prepared>map(command -> new Prepared.Ready(command, false))
-                        .toList()
-                : searched;
+        // A command that was logged without a search would make every replica read its history, and perhaps the
+        // archive.
+        return searched.isEmpty() ? Collections.nCopies(commands.size(), new Prepared.Cold(List.of())) : searched;
     }
 
     @Override

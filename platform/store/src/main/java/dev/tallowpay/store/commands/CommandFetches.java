@@ -93,6 +93,8 @@ public record CommandFetches(
                 command.getBarred()
                         .getItemsList()
                         .forEach(item -> row(Restrictions.rowOf(merchant(item.getMerchant()), item.getSku()), fetches));
+            case REPRIEVE ->
+                command.getReprieve().getUnjudgedList().forEach(id -> row(Reprieves.rowOf(merchant(id)), fetches));
             case TICK -> fetches.addAll(upkeep.fetches());
             case MOVE -> fetches.addAll(moves.fetchesFor(command.getMove()));
             default -> {}

@@ -25,6 +25,9 @@ public record Reprieves(Rows rows, Holdings holdings, GroupRecord.Builder group)
     /** From the last refusal. Clients come back far sooner, and so does a job that runs every few minutes. */
     public static final Duration GRACE = Duration.ofMinutes(5);
 
+    /** A leader takes 2 s to tell an outage from a slow read. However often it is granted, a hold gains no more than this. */
+    public static final long STAY_MILLIS = 4_000;
+
     private static final Span ROW = Span.of("g");
 
     /** The merchant is given by the key of any of its rows. */
@@ -33,15 +36,19 @@ public record Reprieves(Rows rows, Holdings holdings, GroupRecord.Builder group)
     }
 
     void grant(Reprieve reprieve) {
-        List<byte[]> merchants = reprieve.getMerchantsList().stream()
-                .map(id -> Parties.keyOf(Names.merchant(id)))
-                .filter(holdings::isOpen)
-                .toList();
+        List<byte[]> keptOut = openAmong(reprieve.getMerchantsList());
+        List<byte[]> unjudged = openAmong(reprieve.getUnjudgedList());
         Grace.Builder grace = Grace.newBuilder().setGrantedMs(group.getTimeMs());
-        for (byte[] merchant : merchants) {
+        for (byte[] merchant : keptOut) {
             rows.put(
                     rowOf(merchant),
                     MerchantRecord.newBuilder().setGrace(grace).build().toByteArray());
+        }
+        for (byte[] merchant : unjudged) {
+            MerchantRecord.Builder record = rows.get(MerchantRecord.parser(), rowOf(merchant)).toBuilder();
+            rows.put(
+                    rowOf(merchant),
+                    record.setStayedMs(group.getTimeMs()).build().toByteArray());
         }
         if (reprieve.hasAllWaitedMs()) {
             long began = group.getTimeMs() - Math.max(0, reprieve.getAllWaitedMs());
@@ -50,14 +57,25 @@ public record Reprieves(Rows rows, Holdings holdings, GroupRecord.Builder group)
         }
     }
 
+    private List<byte[]> openAmong(List<String> merchants) {
+        return merchants.stream()
+                .map(id -> Parties.keyOf(Names.merchant(id)))
+                .filter(holdings::isOpen)
+                .toList();
+    }
+
     /** Whether the hold has run out by the group's time. */
     boolean isDue(byte[] merchant, HoldRecord hold) {
         return hold.getExpiresMs() <= group.getTimeMs() && dueMs(merchant, hold) <= group.getTimeMs();
     }
 
     long dueMs(byte[] merchant, HoldRecord hold) {
-        Grace own = rows.get(MerchantRecord.parser(), rowOf(merchant)).getGrace();
-        long dueMs = Math.max(hold.getExpiresMs(), Math.max(endFor(hold, own), endFor(hold, group.getGrace())));
+        MerchantRecord own = rows.get(MerchantRecord.parser(), rowOf(merchant));
+        long stayedUntilMs =
+                own.getStayedMs() == 0 ? 0 : Math.min(own.getStayedMs(), hold.getExpiresMs()) + STAY_MILLIS;
+        long dueMs = Math.max(
+                Math.max(hold.getExpiresMs(), stayedUntilMs),
+                Math.max(endFor(hold, own.getGrace()), endFor(hold, group.getGrace())));
         for (SlotsGrace brought : group.getBroughtGracesList()) {
             long endMs = endFor(hold, brought.getGrace());
             if (endMs > dueMs && Slots.parse(brought.getSlots()).contains(StorageKeys.slot(merchant))) {

@@ -67,6 +67,11 @@ public record DataFolder(Path dir, Seat seat) {
         return log().resolve("applied");
     }
 
+    /** It exists while the holds are owed a reprieve for a start that has waited for the archive. */
+    public Path archiveWait() {
+        return dir.resolve("waited-for-archive");
+    }
+
     /** Names the file by which this replica knows its archive's folder. */
     public Path archiveSign() {
         return dir.resolve("archive");

@@ -24,6 +24,7 @@ final class ArchiveWaits {
     private final List<Wait> unjudged = new ArrayList<>();
     private final AtomicInteger allRunning = new AtomicInteger();
     private Consumer<byte[]> keptOut = _ -> {};
+    private Consumer<byte[]> maybeKeptOut = _ -> {};
     private final AtomicLong ticks = new AtomicLong();
     private volatile long promptlyAnsweredAt = -1;
 
@@ -37,6 +38,10 @@ final class ArchiveWaits {
 
     void onKeptOut(Consumer<byte[]> listener) {
         keptOut = listener;
+    }
+
+    void onMaybeKeptOut(Consumer<byte[]> listener) {
+        maybeKeptOut = listener;
     }
 
     Wait begin(byte[] request) {
@@ -71,6 +76,7 @@ final class ArchiveWaits {
         void inVain() {
             if (!judge() && unjudged.size() < MOST_UNJUDGED) {
                 unjudged.add(this);
+                maybeKeptOut.accept(request);
             }
         }
 

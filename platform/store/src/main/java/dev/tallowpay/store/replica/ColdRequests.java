@@ -77,6 +77,11 @@ final class ColdRequests {
         archiveWaits.onKeptOut(listener);
     }
 
+    /** The listener is given each request that was turned away before its read has shown whether the archive is down. */
+    void onMaybeWithoutArchive(Consumer<byte[]> listener) {
+        archiveWaits.onMaybeKeptOut(listener);
+    }
+
     /** Gives the request, which the backlog has admitted, to {@code next} after the fetches; or else replies to it. */
     void await(Request request, boolean write, List<Fetch> fetches, Consumer<Request> next) {
         if (closed) {

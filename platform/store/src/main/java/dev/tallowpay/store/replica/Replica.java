@@ -77,11 +77,11 @@ public final class Replica implements Role {
             Clock electionClock)
             throws IOException {
         Replica replica = new Replica(node, group, folder, settings, state, archive, segmentBytes, electionClock);
-        replica.listen();
+        replica.listen(folder);
         return replica;
     }
 
-    private void listen() {
+    private void listen(DataFolder folder) {
         node.serve(this::serve);
         node.recollections().onHandedBack(landmark -> turns.handle(() -> parts.callers.hear(landmark)));
         parts.peers.onMessage((from, message) -> turns.handle(() -> {
@@ -101,6 +101,10 @@ public final class Replica implements Role {
             }
         }));
         parts.cold.onWithoutArchive(parts.probation.keptOut()::noteOwnerOf);
+        parts.cold.onMaybeWithoutArchive(parts.probation.keptOut()::noteUnjudged);
+        parts.probation
+                .keptOut()
+                .rememberIn(folder.archiveWait(), work -> Thread.ofVirtual().start(work));
         parts.archiver.start();
         parts.backup.start();
         parts.ticker.start(ticks -> turns.handle(() -> tick(ticks)));
@@ -182,6 +186,7 @@ public final class Replica implements Role {
             parts.diskWait.tick(parts.intake.open() ? parts.applier.worker() : null);
         }
         parts.probation.tick();
+        parts.probation.keptOut().forgetIfOld();
         parts.archiving.setLeads(parts.intake.open());
         parts.shipped.checkLead();
         if (parts.intake.canAppend()) {

@@ -105,6 +105,19 @@ class ArchiveSilenceTest {
     }
 
     @Test
+    void oneWhoIsTurnedAwayIsNamedAtOnceWhileItsReadGoesOn() {
+        List<byte[]> unjudged = new ArrayList<>();
+        cold.onMaybeWithoutArchive(unjudged::add);
+
+        ask("m", 30_000);
+        run(900);
+
+        assertThat(replies).hasSize(1);
+        assertThat(unjudged).hasSize(1);
+        assertThat(keptOut).isEmpty();
+    }
+
+    @Test
     void aSilenceDoesAndThenAnybodyWhoIsTurnedAwayUntilItEnds() {
         Read first = ask("first", 30_000);
         run(2_000);

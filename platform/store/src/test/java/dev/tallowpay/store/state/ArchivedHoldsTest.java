@@ -97,6 +97,24 @@ class ArchivedHoldsTest {
     }
 
     @Test
+    void aHoldLastsUntilItIsKnownWhetherTheArchiveIsDownAndNoLonger() {
+        tickAt(0);
+        sell(MERCHANT, "kept");
+        sell(OTHER, "only slow");
+        Reprieve.Builder unjudged = Reprieve.newBuilder().addUnjudged("m").addUnjudged("other");
+
+        tickAt(HOLD_MS - 1);
+        reprieve(unjudged);
+        tickAt(HOLD_MS + 2_000);
+        reprieve(Reprieve.newBuilder().addMerchants("m"));
+        reprieve(unjudged);
+        assertThat(List.of(held(MERCHANT), held(OTHER))).containsExactly(7L, 7L);
+        tickAt(HOLD_MS + Reprieves.STAY_MILLIS);
+
+        assertThat(List.of(held(MERCHANT), held(OTHER))).containsExactly(7L, 0L);
+    }
+
+    @Test
     void aGroupsWaitKeepsTheHoldsThatWereNotDueWhenItBegan() {
         tickAt(0);
         sell(OTHER, "due before");

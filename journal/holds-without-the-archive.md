@@ -47,7 +47,7 @@ But a read that has begun goes on, and the next attempt finds its block. So `Arc
 | Is answered within 2 s, counted in the replica's ticks | Gets none |
 | Is not, or never began while no other was answered promptly | Gets it after those 2 s. Others then get it at their refusal, until the archive answers. |
 
-A hold can so run out in the first 2 s in which an archive hangs, as it can during an election. To close that gap the leader would have to hold back expiry until it knows, which needs a new command.
+A hold can so run out in the first 2 s in which an archive hangs, as it can during an election. To close that gap the leader would have to hold back expiry until it knows, which needs a new command. [Format 8 has one](bugs/holds-lost-at-an-outages-edges.md).
 `ArchiveSilenceTest` has the four causes, and failed for each.
 
 ## The wait of the last leader

@@ -14,3 +14,5 @@ A replica with a majority against it did stop, as `ComparisonTest` already requi
 **Left.** A restart forgets the dispute until the next scan. No replica can stop before a difference is found, and two that are wrong alike outvote the third.
 
 **Tests.** `ComparisonTest.threeThatAllDifferKeepTheirStatesAndAnswerNobody` required an answer; it now requires a refusal, and failed before the fix. `VerdictTest` has the dispute's end.
+
+**Later.** [Disputes](../disputes.md) now outlast a restart, and the log decides them.

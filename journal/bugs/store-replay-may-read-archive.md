@@ -15,3 +15,5 @@
 A flush saves the sealed segments that later commands may need, so a replay has them. `FetchTest.aCommandThatFollowsASealNeedsNoHistoryEvenAfterARestart` guards that.
 
 **What is left.** The last two rows show that the fallback is reached if a leader's state closes or goes back while it takes writes. No way to that was found: `Intake` opens only once the term's opening is applied, and `Repair` reopens only a follower's state. A snapshot that is installed after its replica has become the leader was not examined.
+
+**Later.** A closed state now prepares nothing, so its leader refuses the write. A snapshot that a leader installs can still make it log a search that ends too early. Every replica then searches for that command itself, and comes to the same result, since the log alone decides when that happens.

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadThrough {
     private static final int MAX_WAITERS = 2000;
 
+    /** Of all waiters. Each takes up to 250 bytes, and several shards may stall at once. */
+    private static final long MAX_WAITING_PRODUCTS = Runtime.getRuntime().maxMemory() / 4_096;
+
     /** A query takes no further waiter once it names this many products. */
     private static final int QUERY_PRODUCTS = 400;
 
@@ -43,6 +46,7 @@ final class ReadThrough {
     private final int prefetchRows;
     private final Counter reads;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
+    private int waitingProducts;
     private boolean fetchingAll;
     private boolean busy;
     private long busySince;
@@ -58,7 +62,7 @@ final class ReadThrough {
 
     /** Calls {@code notHere} in place of {@code done} if the merchant's slot is not open on this shard. */
     void read(List<Offer> products, int slot, Consumer<Lookup> done, Runnable notHere) {
-        if (waiting.size() == MAX_WAITERS) {
+        if (waiting.size() == MAX_WAITERS || waitingProducts >= MAX_WAITING_PRODUCTS) {
             done.accept(new Lookup.Failed(shard, Cause.OVERLOADED));
             return;
         }
@@ -68,6 +72,7 @@ final class ReadThrough {
             return;
         }
         waiting.add(new Waiter(products, slot, done, notHere));
+        waitingProducts += products.size();
         if (!busy) {
             next();
         }
@@ -86,6 +91,7 @@ final class ReadThrough {
         Set<Offer> products = new LinkedHashSet<>();
         while (!waiting.isEmpty() && products.size() < QUERY_PRODUCTS) {
             served.add(waiting.remove());
+            waitingProducts -= served.getLast().products().size();
             products.addAll(served.getLast().products());
         }
         CatalogQuery.Builder query = CatalogQuery.newBuilder().addAllWanted(products);
@@ -126,6 +132,7 @@ final class ReadThrough {
         fetchingAll = false;
         served.addAll(waiting);
         waiting.clear();
+        waitingProducts = 0;
         served.forEach(waiter -> waiter.done().accept(failure));
         next();
     }

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * call has been accepted: if it cannot go on now, it waits in the pending queue for another chance, until its deadline.
  */
 final class AdmissionFilter implements Service {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
     private final Node node;
     private final Service handler;
     private final @Nullable PendingQueue[][] queues;
 
     /** A call that finds no memory is refused late, so there is room for all that the tier above lets through. */
-    private final ByteAllowance room = new ByteAllowance(Runtime.getRuntime().maxMemory() / 8);
+    private final ByteAllowance room = new ByteAllowance(HEAP_BYTES / 8);
 
     private final InnerBudget[] budgets;
     private final Counter shed;
@@ -27,7 +29,8 @@ final class AdmissionFilter implements Service {
 
     AdmissionFilter(Node node, Service handler) {
         this.node = node;
-        this.handler = handler;
+        // The store bounds its own backlog.
+        this.handler = node.self().tier() == Tier.STORE ? handler : new LongCalls(handler, HEAP_BYTES);
         this.queues = new PendingQueue[Flow.values().length][node.roster().shards()];
         this.budgets = Arrays.stream(Flow.values())
                 .map(flow -> new InnerBudget(node.loop().roughClock()))

@@ -4,24 +4,30 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A store with the least heap that a topology can give it. */
+/** Nodes with the least heap that a topology can give them. */
 class LeastHeapTest extends CommandTest {
     private static final String MERCHANT = "merchant:m";
 
     /** They fill five segments. */
     private static final int ORDERS = 3_600;
+
+    private static final int BURST = 600;
 
     @Test
     void longBasketsAreSoldArchivedAndReadBack() throws IOException {
@@ -36,7 +42,7 @@ class LeastHeapTest extends CommandTest {
                 .map("{\"sku\": \"%s\", \"quantity\": 1}"::formatted)
                 .collect(joining(",", "{\"merchant\": \"m\", \"expected_total\": 100, \"items\": [", "]}"));
         try (TestCluster cluster = TestCluster.up(dir.resolve("d"), topology.toString())) {
-            List<Long> pids = pidsOfStores(cluster.control());
+            List<Long> pids = pidsOf(cluster.control(), Tier.STORE);
             for (String sku : skus) {
                 cluster.write(MERCHANT, "PUT /v1/products/" + sku, sku, "{\"price\": 1}");
             }
@@ -52,8 +58,67 @@ class LeastHeapTest extends CommandTest {
             inParallel(ORDERS / 8, page -> assertPageAfter(5 * page, cluster));
 
             assertThat(cluster.balance(MERCHANT)).isEqualTo(100L * ORDERS);
-            assertThat(pidsOfStores(cluster.control())).isEqualTo(pids);
+            assertThat(pidsOf(cluster.control(), Tier.STORE)).isEqualTo(pids);
         }
+    }
+
+    /** Each burst comes once to a tier that stands still, so that all of it waits, and once to a healthy cluster. */
+    @Test
+    void burstsOfTheLongestRequestsEndNoNodeAndAllStartAgain() throws IOException {
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: {nodes: 1, heap_mib: 32}, pricing: {nodes: 1, heap_mib: 32}, ledger: {nodes: 1, heap_mib: 32},
+                 store: {nodes: 3, heap_mib: 96}, opening_credit: 1000000, standbys: never}
+                """);
+        String merchant = longest(0);
+        String items = IntStream.range(0, 100)
+                .mapToObj(n -> "{\"sku\": \"%s\", \"quantity\": 1}".formatted(longest(n)))
+                .collect(joining(",", "\"merchant\": \"" + merchant + "\", \"items\": [", "]"));
+        String basket = "{" + items + ", \"expected_total\": 100}";
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), topology.toString())) {
+            Tier[] tiers = {Tier.GATEWAY, Tier.PRICING, Tier.LEDGER, Tier.STORE};
+            List<Long> pids = pidsOf(cluster.control(), tiers);
+            inParallel(100, 4, n -> {
+                String line = "/" + longest(n);
+                cluster.write("merchant:" + merchant, "PUT /v1/products" + line, line, "{\"price\": 1}");
+                cluster.write(
+                        "shopper:" + longest(0), "PUT /v1/cart/items/" + merchant + line, line, "{\"quantity\": 1}");
+            });
+            inParallel(100, 4, n -> cluster.write("shopper:" + longest(n % 10), "POST /v1/checkouts", "k" + n, basket));
+            Slot gateway = cluster.gateway(0);
+            List<IntConsumer> bursts = List.of(
+                    n -> cluster.attempt(gateway, "shopper:" + longest(n), "POST /v1/checkouts", longest(n), basket),
+                    n -> cluster.attempt(
+                            gateway,
+                            "operator:" + longest(0),
+                            "POST /v1/offers",
+                            "",
+                            "{" + items + ", \"shopper\": \"" + longest(n) + "\"}"),
+                    n -> cluster.attempt(gateway, "shopper:" + longest(n % 10), "GET /v1/events?wait_ms=1000", "", ""),
+                    n -> cluster.attempt(
+                            gateway,
+                            "shopper:" + longest(0),
+                            "DELETE /v1/cart/items/" + merchant + "/none",
+                            longest(n),
+                            ""));
+
+            for (IntConsumer burst : bursts) {
+                try (var _ = Freeze.of(cluster.control(), "pricing-0")) {
+                    inParallel(BURST, BURST, burst);
+                }
+                inParallel(BURST, BURST, burst);
+                assertThat(pidsOf(cluster.control(), tiers)).isEqualTo(pids);
+            }
+
+            cluster.control().down();
+            new Startup(cluster.control()).up();
+            assertThat(cluster.balance("merchant:" + merchant)).isGreaterThanOrEqualTo(100 * 100);
+            assertThat(cluster.read("shopper:" + longest(0), "/v1/cart").body().required("items"))
+                    .hasSize(100);
+        }
+    }
+
+    private static String longest(int number) {
+        return String.format(Locale.ROOT, "%0128d", number);
     }
 
     private static void assertPageAfter(int sequence, TestCluster cluster) {
@@ -66,14 +131,18 @@ class LeastHeapTest extends CommandTest {
                         == sequence + 1);
     }
 
-    private static List<Long> pidsOfStores(Cluster cluster) {
-        return cluster.slots(Tier.STORE).stream()
-                .map(cluster::pid)
-                .map(pid -> pid.orElseThrow(() -> new AssertionError("a store has ended")))
+    private static List<Long> pidsOf(Cluster cluster, Tier... tiers) {
+        return Stream.of(tiers)
+                .flatMap(tier -> cluster.slots(tier).stream())
+                .map(node -> cluster.pid(node).orElseThrow(() -> new AssertionError(node.name() + " has ended")))
                 .toList();
     }
 
     private static void inParallel(int times, IntConsumer work) {
+        inParallel(times, 32, work);
+    }
+
+    private static void inParallel(int times, int callers, IntConsumer work) {
         AtomicInteger begun = new AtomicInteger();
         Runnable caller = () -> {
             for (int next = begun.getAndIncrement(); next < times; next = begun.getAndIncrement()) {
@@ -81,7 +150,7 @@ class LeastHeapTest extends CommandTest {
             }
         };
         try (var threads = Executors.newCachedThreadPool()) {
-            IntStream.range(0, 32)
+            IntStream.range(0, callers)
                     .mapToObj(_ -> CompletableFuture.runAsync(caller, threads))
                     .toList()
                     .forEach(CompletableFuture::join);

@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tallowpay's edge. It runs the library's {@link AdmissionController} on a gateway's loop, with a class of traffic for each flow. */
 public final class CoordinatedEdge implements Edge {
-    static final int REFUSALS_REMEMBERED = 1 << 20;
+    /** They take up to a tenth of the heap. */
+    static final int REFUSALS_REMEMBERED =
+            (int) Long.highestOneBit(Math.min(1 << 20, Runtime.getRuntime().maxMemory() / 80));
+
     private static final int MOST_NEWS_BYTES = 1 << 16;
     private static final int TICKS_PER_SAVE = 10;
     private static final Duration PUMP_PERIOD = Duration.ofMillis(2);

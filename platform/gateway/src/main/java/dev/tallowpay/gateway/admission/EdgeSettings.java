@@ -15,11 +15,24 @@ import java.util.Locale;
  */
 public record EdgeSettings(
         double retryShare, ReportStore memory, byte[] secret, long epochNanos, long queueBytes, CatchUp catchUp) {
+    /** An idle gateway keeps 12 to 18 MiB, and the collector needs room to work in. */
+    private static final long NODE_BYTES = 24 << 20;
+
     /** For a gateway in this process. The wall clock is read once, so a later step of it changes nothing. */
     public static EdgeSettings of(double retryShare, ReportStore memory, byte[] secret) {
         long epochNanos = System.currentTimeMillis() * 1_000_000 - ElapsedClock.SHARED.nanos();
         return new EdgeSettings(
-                retryShare, memory, secret, epochNanos, Runtime.getRuntime().maxMemory() / 2, CatchUp.PACED);
+                retryShare,
+                memory,
+                secret,
+                epochNanos,
+                queueBytesOf(Runtime.getRuntime().maxMemory()),
+                CatchUp.PACED);
+    }
+
+    /** Half, unless the node itself, its calls and its connections would then have too little. */
+    private static long queueBytesOf(long heapBytes) {
+        return Math.clamp((heapBytes - NODE_BYTES) * 2 / 3, 0, heapBytes / 2);
     }
 
     /** Takes the topology's {@code catch_up}: {@code paced} or {@code capacity} */

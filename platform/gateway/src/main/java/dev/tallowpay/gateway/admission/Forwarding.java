@@ -16,6 +16,7 @@ import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Feedback;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.LongCalls;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
@@ -45,7 +46,8 @@ final class Forwarding implements Job {
             this(
                     clock,
                     node.loop().roughClock(),
-                    node.dependency(Tier.PRICING),
+                    new LongCalls(
+                            node.dependency(Tier.PRICING), Runtime.getRuntime().maxMemory()),
                     new CreditWait(node),
                     node.observer(),
                     metrics,

@@ -170,7 +170,7 @@ public final class Api implements RequestHandler {
 
     @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
-        parts.stages().makeRoom();
+        parts.stages().makeRoom(request.body().length);
         Target target = Target.match(request);
         Exchange exchange = new Exchange(parts, request, target == null ? null : target.route(), respond);
         boolean read = request.methodIs("GET") || request.methodIs("HEAD");

@@ -31,7 +31,12 @@ public final class EdgeLink {
     private static final long FEED_HINT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     // Under the nodes' compiler flags, a lambda that captures costs eight times what these do.
-    private record Submission(Edge edge, Attempt attempt, Return done) implements Runnable {
+    private record Submission(Edge edge, Attempt attempt, Return done) implements Mailbox.Laden {
+        @Override
+        public int bytes() {
+            return attempt.body().length + attempt.keptBytes();
+        }
+
         @Override
         public void run() {
             edge.submit(attempt, done);

@@ -10,9 +10,18 @@ final class Mailbox implements Executor {
     /** So that the other loop can begin on a long turn's work before that turn ends. */
     static final int BATCH = 256;
 
+    /** A few batches of each helper are on their way at a time. */
+    private static final long BATCH_BYTES = Runtime.getRuntime().maxMemory() / 1_024;
+
+    /** A task that brings a request's body along. */
+    interface Laden extends Runnable {
+        int bytes();
+    }
+
     private final Loop from;
     private final Executor to;
     private List<Runnable> batch = new ArrayList<>();
+    private long bytes;
 
     Mailbox(Loop from, Executor to) {
         this.from = from;
@@ -26,7 +35,8 @@ final class Mailbox implements Executor {
             from.atEndOfTurn(this::send);
         }
         batch.add(task);
-        if (batch.size() == BATCH) {
+        bytes += task instanceof Laden laden ? laden.bytes() : 0;
+        if (batch.size() == BATCH || bytes >= BATCH_BYTES) {
             send();
         }
     }
@@ -35,6 +45,7 @@ final class Mailbox implements Executor {
         List<Runnable> sent = batch;
         if (!sent.isEmpty()) {
             batch = new ArrayList<>(sent.size());
+            bytes = 0;
             to.execute(() -> sent.forEach(Runnable::run));
         }
     }

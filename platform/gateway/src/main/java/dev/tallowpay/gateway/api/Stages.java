@@ -23,6 +23,9 @@ public final class Stages {
     /** Few enough that their data stays in the cache from one stage to the next. */
     static final int BATCH = 64;
 
+    /** A body counts as one more request for each so many of its bytes. */
+    private static final int BYTES_PER_REQUEST = 2 << 10;
+
     private final @Nullable Loop loop;
     private final List<ArrayDeque<Runnable>> queues =
             Stream.of(Stage.values()).map(_ -> new ArrayDeque<Runnable>()).toList();
@@ -52,8 +55,9 @@ public final class Stages {
     }
 
     /** Call before each request. Those that are refused unread count too, or the others would wait for a whole flood. */
-    void makeRoom() {
-        if (++arrivals > BATCH) {
+    void makeRoom(int bodyBytes) {
+        arrivals += 1 + bodyBytes / BYTES_PER_REQUEST;
+        if (arrivals > BATCH) {
             finish();
         }
     }

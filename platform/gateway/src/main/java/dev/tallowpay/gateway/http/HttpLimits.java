@@ -41,7 +41,7 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
     public static final HttpLimits DEFAULT = new HttpLimits(
             (int) Math.min(Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)), MAX_SOCKETS - RESERVED_FILES),
             4_096,
-            Math.min(64 << 20, HEAP_BYTES / 6),
+            Math.min(64 << 20, HEAP_BYTES / 8),
             Duration.ofSeconds(120),
             Duration.ofSeconds(10));
 

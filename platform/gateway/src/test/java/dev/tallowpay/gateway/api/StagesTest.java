@@ -40,7 +40,7 @@ class StagesTest {
         loop.run(() -> {
             begin("a");
             for (int i = 0; i < Stages.BATCH; i++) {
-                stages.makeRoom();
+                stages.makeRoom(0);
             }
             assertThat(ran).containsExactly("token a", "answer a");
         });
@@ -64,7 +64,7 @@ class StagesTest {
     }
 
     private void begin(String name) {
-        stages.makeRoom();
+        stages.makeRoom(0);
         stages.add(Stage.TOKEN, () -> {
             ran.add("token " + name);
             stages.add(Stage.ANSWER, () -> ran.add("answer " + name));

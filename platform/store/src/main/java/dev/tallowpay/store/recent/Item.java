@@ -37,6 +37,12 @@ record Item(byte[] page, int at) {
         return items.getLong(at + SEQUENCE_AT);
     }
 
+    static Span ownerAt(ByteBuffer items, int at) {
+        byte[] owner = new byte[items.getInt(at + OWNER_BYTES_AT)];
+        items.get(at + OWNER_AT, owner);
+        return Span.of(owner);
+    }
+
     static void write(byte[] page, int at, byte[] owner, long sequence, byte[] keySerial, Span message) {
         LONG.set(page, at, (long) message.length() << Integer.SIZE | owner.length);
         LONG.set(page, at + SEQUENCE_AT, sequence);

@@ -95,6 +95,11 @@ final class ItemPages {
         return Item.sequenceAt(pageOf(address), address % PAGE_BYTES);
     }
 
+    /** Without a copy of the message. */
+    Span ownerAt(int address) {
+        return Item.ownerAt(pageOf(address), address % PAGE_BYTES);
+    }
+
     private ByteBuffer emptyPage() {
         return spare.isEmpty()
                 ? memory.allocate(PAGE_BYTES).asByteBuffer()

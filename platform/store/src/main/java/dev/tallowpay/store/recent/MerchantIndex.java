@@ -1,30 +1,61 @@
 package dev.tallowpay.store.recent;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.table.StorageKeys;
-import java.util.ArrayList;
+import java.lang.foreign.Arena;
+import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
-/** A segment's order events, by slot and merchant. It is made only once the feed is read, and by its readers, so a checkout pays nothing for it. */
+/** A segment's order events, by slot and merchant. It is made only once the feed is read, and by its readers, so a checkout pays nothing for it.
+ * Every event may be another merchant's, so it lies outside the heap. */
 public final class MerchantIndex {
+    /** A merchant's record has these cells: the slot's merchant before it, how many events it has, and where they lie. */
+    private static final int EARLIER = 0;
+
+    private static final int SIZE = 1;
+    private static final int EVENTS = 2;
+    private static final int RECORD_CELLS = 3;
+
+    /** An event's are its address, and the latest time of posting up to it. Only credits from before format 6 have an earlier one of their own. */
+    private static final int EVENT_CELLS = 2;
+
+    private static final int NONE = AddressIndex.NONE;
+
     private final ItemPages pages;
-    private final Map<ByteString, Merchant> merchants = new HashMap<>();
-    private final Map<Integer, List<Merchant>> bySlot = new HashMap<>();
+    private final Arena memory;
+    private final Hasher hasher;
+
+    /** Finds a merchant's record by its id. */
+    private final AddressIndex records;
+
+    private final int[] lastOfSlot = new int[Placement.SLOTS];
     private final long[] laterThanAllMs = new long[Placement.SLOTS];
+    private LongBuffer cells;
+    private int usedCells;
     private int indexedUntil;
 
-    MerchantIndex(ItemPages pages) {
+    MerchantIndex(ItemPages pages, Arena memory, Hasher hasher) {
         this.pages = pages;
+        this.memory = memory;
+        this.hasher = hasher;
+        records = new AddressIndex(memory);
+        cells = OffHeap.longs(memory, 256);
+        Arrays.fill(lastOfSlot, NONE);
+    }
+
+    /** For the next segment that its pages hold. */
+    void clear() {
+        records.clear();
+        Arrays.fill(lastOfSlot, NONE);
+        Arrays.fill(laterThanAllMs, 0);
+        usedCells = 0;
+        indexedUntil = 0;
     }
 
     /** Takes in at most so many of the segment's new items, and returns whether it has all. */
@@ -43,9 +74,9 @@ public final class MerchantIndex {
 
     /** The slot's merchants that have an event of that time or later. */
     public void addMerchants(int slot, long fromMs, List<Merchant> found) {
-        for (Merchant merchant : bySlot.getOrDefault(slot, List.of())) {
-            if (merchant.times[merchant.size - 1] >= fromMs) {
-                found.add(merchant);
+        for (int record = lastOfSlot[slot]; record != NONE; record = number(record + EARLIER)) {
+            if (cells.get(eventOf(record, number(record + SIZE) - 1) + 1) >= fromMs) {
+                found.add(new Merchant(record));
             }
         }
     }
@@ -59,30 +90,60 @@ public final class MerchantIndex {
         if (postedMs == Posted.NO_ORDER) {
             return;
         }
-        Span id = Parties.idOf(subject, Party.MERCHANT_FIELD_NUMBER);
-        Merchant merchant = merchants.get(UnsafeByteOperations.unsafeWrap(id.array(), id.offset(), id.length()));
-        if (merchant == null) {
-            merchant = new Merchant(id.toByteArray(), Placement.slotOf(subject.toByteArray()));
-            merchants.put(UnsafeByteOperations.unsafeWrap(merchant.id), merchant);
-            bySlot.computeIfAbsent(merchant.slot, _ -> new ArrayList<>()).add(merchant);
+        int slot = Placement.slotOf(subject.array(), subject.offset(), subject.length());
+        long hash = hasher.of(0, item.owner());
+        int record =
+                records.find(hash, at -> pages.ownerAt(number(eventOf(at, 0))).hasBytesOf(item.owner()));
+        if (record == NONE) {
+            record = allocate(RECORD_CELLS);
+            cells.put(record + EARLIER, lastOfSlot[slot]).put(record + SIZE, 0);
+            lastOfSlot[slot] = record;
+            records.add(hash, record);
         }
-        laterThanAllMs[merchant.slot] = Math.max(laterThanAllMs[merchant.slot], merchant.add(address, postedMs) + 1);
+        laterThanAllMs[slot] = Math.max(laterThanAllMs[slot], addEvent(record, address, postedMs) + 1);
     }
 
-    /** One merchant's events in the segment, oldest first. */
+    /** Returns the merchant's latest time. Its events move to twice the room whenever their number is a power of two. */
+    private long addEvent(int record, int address, long postedMs) {
+        int size = number(record + SIZE);
+        if (Integer.bitCount(size) <= 1) {
+            int moved = allocate(Math.max(1, 2 * size) * EVENT_CELLS);
+            cells.put(moved, cells, size == 0 ? moved : eventOf(record, 0), size * EVENT_CELLS);
+            cells.put(record + EVENTS, moved);
+        }
+        long latestMs = size == 0 ? postedMs : Math.max(postedMs, cells.get(eventOf(record, size - 1) + 1));
+        int event = eventOf(record, size);
+        cells.put(event, address).put(event + 1, latestMs).put(record + SIZE, size + 1L);
+        return latestMs;
+    }
+
+    private int allocate(int count) {
+        while (usedCells + count > cells.capacity()) {
+            cells = OffHeap.doubled(memory, cells);
+        }
+        usedCells += count;
+        return usedCells - count;
+    }
+
+    private int eventOf(int record, int place) {
+        return number(record + EVENTS) + place * EVENT_CELLS;
+    }
+
+    private int number(int cell) {
+        return (int) cells.get(cell);
+    }
+
+    /** One merchant's events in the segment, oldest first. It is good until the index changes. */
     public final class Merchant {
+        private final int record;
+        private final int size;
         private final byte[] id;
-        private final int slot;
-        private int[] addresses = new int[2];
 
-        /** The latest time of posting up to each. Only credits from before format 6 have an earlier one of their own. */
-        private long[] times = new long[2];
-
-        private int size;
-
-        private Merchant(byte[] id, int slot) {
-            this.id = id;
-            this.slot = slot;
+        private Merchant(int record) {
+            this.record = record;
+            size = number(record + SIZE);
+            id = Parties.idOf(StorageKeys.subject(pages.ownerAt(addressAt(0))), Party.MERCHANT_FIELD_NUMBER)
+                    .toByteArray();
         }
 
         public Span id() {
@@ -91,10 +152,11 @@ public final class MerchantIndex {
 
         /** Gives the taker those after the sequence, from a time on, until it returns false. Returns whether it had all. */
         public boolean visit(long afterSequence, long fromMs, Predicate<Posted> taker) {
-            for (int i = firstThat(at -> times[at] >= fromMs && pages.sequenceAt(addresses[at]) > afterSequence);
+            for (int i = firstThat(at -> cells.get(eventOf(record, at) + 1) >= fromMs
+                            && pages.sequenceAt(addressAt(at)) > afterSequence);
                     i < size;
                     i++) {
-                Item item = pages.at(addresses[i]);
+                Item item = pages.at(addressAt(i));
                 if (!taker.test(new Posted(id(), item.sequence(), Posted.timeOf(item.message()), item.message()))) {
                     return false;
                 }
@@ -115,14 +177,8 @@ public final class MerchantIndex {
             return low;
         }
 
-        private long add(int address, long postedMs) {
-            if (size == addresses.length) {
-                addresses = Arrays.copyOf(addresses, 2 * size);
-                times = Arrays.copyOf(times, 2 * size);
-            }
-            addresses[size] = address;
-            times[size] = size == 0 ? postedMs : Math.max(postedMs, times[size - 1]);
-            return times[size++];
+        private int addressAt(int place) {
+            return number(eventOf(record, place));
         }
     }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
@@ -208,7 +209,7 @@ public final class RecentHistory implements Unloading.Sealing {
     public void trim() {
         while (segments.size() > 1 && oldest() < Math.min(neededFrom, history.searchableBefore())) {
 
-            merchantIndexes.remove(segments.getLast());
+            Optional.ofNullable(merchantIndexes.get(segments.getLast())).ifPresent(MerchantIndex::clear);
             spare.add(segments.removeLast());
         }
     }
@@ -252,7 +253,8 @@ public final class RecentHistory implements Unloading.Sealing {
     public List<MerchantIndex> merchantIndexes(long number, boolean withTheOpenOne) {
         return from(number).reversed().stream()
                 .filter(segment -> withTheOpenOne || segment != open())
-                .map(segment -> merchantIndexes.computeIfAbsent(segment, _ -> new MerchantIndex(segment.pages())))
+                .map(segment -> merchantIndexes.computeIfAbsent(
+                        segment, _ -> new MerchantIndex(segment.pages(), memory, hasher)))
                 .toList();
     }
 

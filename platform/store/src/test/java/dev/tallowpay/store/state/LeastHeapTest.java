@@ -2,6 +2,9 @@ package dev.tallowpay.store.state;
 
 import static dev.tallowpay.store.state.Build.closeKey;
 import static dev.tallowpay.store.state.Build.lookUpKey;
+import static dev.tallowpay.store.state.Build.products;
+import static dev.tallowpay.store.state.Build.putProduct;
+import static dev.tallowpay.store.state.Build.removeProduct;
 import static dev.tallowpay.store.state.Build.seal;
 import static dev.tallowpay.store.state.Build.tick;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -54,6 +57,20 @@ class LeastHeapTest {
             void runOn(Replica replica) throws IOException {
                 apply(replica, 250_000, n -> closeKey(SHOPPER, Integer.toHexString(n)));
                 assertThat(sealedSegments(replica)).isOne();
+            }
+        },
+        /** A buffer's worth of the shortest writes, all in one bucket. */
+        A_CATALOG_IS_REMOVED {
+            @Override
+            void runOn(Replica replica) {
+                int products = 200_000;
+                apply(replica, products, n -> putProduct("merchant:m", "p" + n, Integer.toHexString(n), 1));
+                apply(replica, products, n -> removeProduct("merchant:m", "r" + n, Integer.toHexString(n)));
+                assertThat(replica.ask(products("merchant:m", "", 500))
+                                .getFindings()
+                                .getProducts()
+                                .getProductsList())
+                        .isEmpty();
             }
         };
 

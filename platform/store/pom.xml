@@ -78,7 +78,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
       <plugin>
-        <!-- The converter is checked against the model, and the tiers' simulations need these histories. -->
+        <!-- The converter is checked against the model, and the tiers' simulations need the rest. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -89,6 +89,7 @@
               <includes>
                 <include>dev/tallowpay/store/state/PromptHistory*</include>
                 <include>dev/tallowpay/store/state/LaggingHistory*</include>
+                <include>dev/tallowpay/store/state/OrderSearch*</include>
                 <include>dev/tallowpay/store/model/*</include>
               </includes>
               <!-- Maven looks for this jar even in a build that skips the tests. -->

@@ -9,6 +9,7 @@ import dev.tallowpay.domain.Routing;
 import dev.tallowpay.domain.SentCredit;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Trusted;
+import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.Query;
@@ -37,6 +38,14 @@ final class CreditWatch {
 
     /** The exchange's caller is the payee. It ends without an answer when a read fails, as any does after the deadline. */
     void await(Exchange exchange, SentCredit credit) {
+        if (!credit.getShopper().isEmpty()) {
+            // So that its copy of the order shows the refund at once too, when all is well.
+            Routing routing = exchange.routing();
+            settlement.hurry(
+                    routing.shardOf(credit.getPayer()),
+                    routing.shardOf(Party.SHOPPER.subject(credit.getShopper())),
+                    () -> {});
+        }
         hurry(exchange, credit, FIRST_PAUSE);
     }
 
@@ -53,9 +62,13 @@ final class CreditWatch {
 
     private void look(Exchange exchange, SentCredit credit, Duration pause, boolean settled) {
         CreditQuery.Builder query = CreditQuery.newBuilder()
-                .setPayer(Party.inStore(credit.getPayer()))
+                .setPayer(
+                        credit.getShopper().isEmpty()
+                                ? Party.inStore(credit.getPayer())
+                                : Names.shopper(credit.getShopper()))
                 .setSerial(ByteString.fromHex(credit.getReference()))
                 .setRefundVersion(credit.getRefundVersion())
+                .setRefundedMs(credit.getRefundedMs())
                 .setRevokedBeforeS(credit.getRevokedBeforeS());
         exchange.readFinal(Query.newBuilder().setFindCredit(query), findings -> {
             if (Trusted.parse(Findings.parser(), findings).getCreditFound()) {

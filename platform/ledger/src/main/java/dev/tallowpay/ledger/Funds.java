@@ -3,6 +3,7 @@ package dev.tallowpay.ledger;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Funding;
 import dev.tallowpay.domain.OrderIds;
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.domain.Success;
 import dev.tallowpay.rpc.Cause;
@@ -51,27 +52,38 @@ record Funds(Loop loop, Settlement settlement, LostOrders lost) {
                 refer.accept(rejecting(Rejection.Reason.PRICES_UNAVAILABLE));
             }
         };
-        exchange.with(exchange.call(), unread)
-                .query(
-                        OrderIds.shopperOf(order),
+        Exchange reading = exchange.with(exchange.call(), unread);
+        String id = funding.getOrderId();
+        Span shopper = OrderIds.shopperOf(order);
+        reading.query(shopper, Query.newBuilder().setOrder(order), bytes -> {
+            Answer read = Trusted.parse(Answer.parser(), bytes);
+            Span merchant = Orders.sellerOfLostPayment(id, read);
+            if (merchant == null) {
+                refer.accept(referral(id, shopper, read));
+            } else {
+                reading.query(
+                        merchant,
                         Query.newBuilder().setOrder(order),
-                        read -> refer.accept(
-                                referral(funding.getOrderId(), order, Trusted.parse(Answer.parser(), read))));
+                        again -> refer.accept(referral(id, merchant, Trusted.parse(Answer.parser(), again))));
+            }
+        });
     }
 
     /** Even an attempt that cannot go on asks its operator's shard, because its key may have been referred before. */
-    private static Write.Builder referral(String id, OrderId order, Answer read) {
+    private static Write.Builder referral(String id, Span party, Answer read) {
         if (!read.hasFindings() && !Orders.isUnknown(read)) {
             return rejecting(read.getRejection().getReason());
         }
         Entry sale = read.getFindings().getOrder().getSale().getEntry();
-        if (!read.hasFindings()
-                || !OrderIds.of(OrderIds.shopperOf(order).text(), sale).equals(id)) {
-            return rejecting(read.getFromOldData() ? Rejection.Reason.HISTORY_LOST : Rejection.Reason.UNKNOWN_ORDER);
+        if (!read.hasFindings() || !OrderIds.of(party.text(), sale).equals(id)) {
+            return rejecting(Orders.mayLackSome(read) ? Rejection.Reason.HISTORY_LOST : Rejection.Reason.UNKNOWN_ORDER);
         }
         Write.Builder write = Write.newBuilder();
         write.getReferBuilder()
-                .setMerchant(sale.getCounterparty().getMerchant())
+                .setMerchant(
+                        Party.MERCHANT.isKindOf(party)
+                                ? Party.MERCHANT.id(party).text()
+                                : sale.getCounterparty().getMerchant())
                 .setAmount(OrderTerms.totalOf(sale));
         return write;
     }

@@ -42,7 +42,8 @@ final class History {
                 exchange.passOnRejection(answer);
                 return;
             }
-            boolean current = FieldReader.integerOf(answer, Answer.FROM_OLD_DATA_FIELD_NUMBER) == 0;
+            boolean current = FieldReader.integerOf(answer, Answer.FROM_OLD_DATA_FIELD_NUMBER) == 0
+                    && FieldReader.integerOf(answer, Answer.UNRECONCILED_FIELD_NUMBER) == 0;
             Span events = FieldReader.spanOf(findings.span(), Findings.EVENTS_FIELD_NUMBER);
             boolean last = FieldReader.integerOf(events, Events.MORE_FIELD_NUMBER) == 0;
             exchange.answer(exchange.writer()
@@ -67,7 +68,7 @@ final class History {
                     exchange.answer(Response.newBuilder()
                             .setWatched(Watched.newBuilder()
                                     .setSequences(answer.getFindings().getSequences())
-                                    .setCompleteThroughMs(answer.getFromOldData() ? 0 : throughMs)));
+                                    .setCompleteThroughMs(Orders.mayLackSome(answer) ? 0 : throughMs)));
                 },
                 exchange::refuse));
     }

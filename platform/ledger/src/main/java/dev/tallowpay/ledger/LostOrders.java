@@ -85,7 +85,7 @@ final class LostOrders {
     }
 
     private static boolean lacksForGood(Answer answer) {
-        return Orders.isUnknown(answer) && !answer.getFromOldData();
+        return Orders.isUnknown(answer) && !Orders.mayLackSome(answer);
     }
 
     private void find(Party owner, OrderId order, Runnable failed, Consumer<Answer> answered) {

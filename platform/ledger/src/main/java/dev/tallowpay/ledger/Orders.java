@@ -22,6 +22,7 @@ import dev.tallowpay.store.api.v4.Order;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Query;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads orders. Each of the two parties has a copy in its own history, and the merchant's is the first to change. */
 final class Orders {
@@ -84,13 +85,27 @@ final class Orders {
         }
         exchange.query(OrderIds.shopperOf(order), Query.newBuilder().setOrder(order), bytes -> {
             Answer answer = Trusted.parse(Answer.parser(), bytes);
-            if (answer.hasFindings()) {
+            Span merchant = sellerOfLostPayment(id, answer);
+            if (merchant != null) {
+                read(exchange, id, merchant);
+            } else if (answer.hasFindings()) {
                 Entry sale = answer.getFindings().getOrder().getSale().getEntry();
                 read(exchange, id, Span.of(Names.subject(sale.getCounterparty())));
+            } else if (isUnknown(answer)) {
+                exchange.deny(Rejection.Reason.UNKNOWN_ORDER, mayLackSome(answer));
             } else {
                 exchange.passOnRejection(bytes);
             }
         });
+    }
+
+    /** The merchant who has the order, by its shopper's answer, if the shopper's own copy went with a loss. */
+    static @Nullable Span sellerOfLostPayment(String id, Answer ofShopper) {
+        return ofShopper.getOtherSellersList().stream()
+                .map(merchant -> Span.of(Party.MERCHANT.subject(merchant)))
+                .filter(merchant -> OrderIds.parse(id, merchant) != null)
+                .findFirst()
+                .orElse(null);
     }
 
     private static void read(Exchange exchange, String id, Span caller) {
@@ -136,6 +151,11 @@ final class Orders {
                         unsure.run();
                     }
                 });
+    }
+
+    /** Whether its owner may yet get back entries that went with a loss. */
+    static boolean mayLackSome(Answer answer) {
+        return answer.getFromOldData() || answer.getUnreconciled();
     }
 
     static boolean isUnknown(Answer answer) {

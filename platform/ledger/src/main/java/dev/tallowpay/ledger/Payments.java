@@ -129,12 +129,19 @@ final class Payments {
             FieldWriter response, Exchange exchange, OrderId order, Span applied, long replayedAtMs) {
         long version = FieldReader.integerOf(applied, Applied.REFUND_VERSION_FIELD_NUMBER);
         if (version != 0) {
+            String funder = FieldReader.spanOf(applied, Applied.REFUNDED_FUNDER_FIELD_NUMBER)
+                    .text();
             SentCredit sent = SentCredit.newBuilder()
                     .setPayer(exchange.view().caller().text())
-                    .setPayee(Party.SHOPPER.subject(order.getShopper()))
+                    .setPayee(
+                            funder.isEmpty()
+                                    ? Party.SHOPPER.subject(order.getShopper())
+                                    : Party.OPERATOR.subject(funder))
+                    .setShopper(funder.isEmpty() ? "" : order.getShopper())
                     .setReference(HexFormat.of().formatHex(order.getSerial().toByteArray()))
                     .setSentByMs(replayedAtMs)
                     .setRefundVersion(version)
+                    .setRefundedMs(FieldReader.integerOf(applied, Applied.REFUNDED_MS_FIELD_NUMBER))
                     .build();
             response.presentSpan(Response.AWAITED_FIELD_NUMBER, Span.of(sent.toByteArray()));
         }

@@ -351,6 +351,7 @@ class PaidAgainTest extends Shop {
         world.time.pass(Duration.ofSeconds(5));
         shard.command(Command.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
         world.time.pass(Duration.ofSeconds(5));
+        var _ = AcceptedLosses.reconcile(world, folder);
     }
 
     private void pay(long total) {

@@ -50,6 +50,9 @@ final class Shard implements AutoCloseable {
 
     long clockAheadMs;
 
+    /** A leader that is in doubt about its history logs none. */
+    boolean ticks = true;
+
     /** Changes the feed's queries as they come. */
     UnaryOperator<FeedQuery.Builder> feedQueries = UnaryOperator.identity();
 
@@ -82,7 +85,9 @@ final class Shard implements AutoCloseable {
     }
 
     private void tick() {
-        command(Command.newBuilder().setTick(Tick.newBuilder().setEpoch(time.nanos() | 1)));
+        if (ticks) {
+            command(Command.newBuilder().setTick(Tick.newBuilder().setEpoch(time.nanos() | 1)));
+        }
     }
 
     private byte[] changed(Request feedQuery) {

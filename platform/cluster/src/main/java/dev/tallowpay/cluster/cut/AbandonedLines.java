@@ -93,7 +93,11 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
     }
 
     private void print(ObjectNode line) throws IOException {
-        out.write(JSON.writeValueAsString(line) + "\n");
+        out.write(spell(line));
+    }
+
+    static String spell(ObjectNode line) throws IOException {
+        return JSON.writeValueAsString(line) + "\n";
     }
 
     private ObjectNode lineOf(AbandonedWrite abandoned, @Nullable KeyStatus kept) {

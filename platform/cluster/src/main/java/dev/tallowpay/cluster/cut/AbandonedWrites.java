@@ -50,7 +50,7 @@ record AbandonedWrites(Cluster cluster, int group, OrderNames orders, Consumer<S
                                 .formatted(
                                         lines.writes(),
                                         group,
-                                        publish(draft),
+                                        publish(cluster.dir(), draft, "group-" + group),
                                         lines.isWhole() ? "" : ", which also says where its log is missing"));
             }
         } finally {
@@ -58,9 +58,10 @@ record AbandonedWrites(Cluster cluster, int group, OrderNames orders, Consumer<S
         }
     }
 
-    private Path publish(Path draft) throws IOException {
-        Path folder = cluster.dir().toAbsolutePath().resolve("abandoned");
-        Path file = folder.resolve("group-%s-%s.jsonl".formatted(group, STAMP.format(Instant.now())));
+    /** Moves a list to its place in the cluster's folder, under a name that begins as given. */
+    static Path publish(Path dir, Path draft, String name) throws IOException {
+        Path folder = dir.toAbsolutePath().resolve("abandoned");
+        Path file = folder.resolve("%s-%s.jsonl".formatted(name, STAMP.format(Instant.now())));
         Folders.sync(draft);
         Folders.create(folder);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -83,10 +83,10 @@ public final class AcceptedLoss {
             if (!groups.allHaveLeaders()
                     || groups.anySays(LOST)
                     || groups.anySays(UNCOMPARED)
-                    || !stocktaking.isDue()) {
+                    || !(stocktaking.isDue() || reconciliation().isDue())) {
                 throw new InputException("store group " + group + " knows of no lost history");
             }
-            stocktaking.run();
+            Folders.replace(unbooked, new byte[0]);
         }
         return Files.exists(unbooked);
     }
@@ -180,7 +180,7 @@ public final class AcceptedLoss {
         boolean whole = acrossElections(() -> {
             settledBooks();
             stocktaking.run();
-            return new LostHolds(cluster, giveUp, report).restore();
+            return reconciliation().run();
         });
         long bookings = ask(
                         "query",
@@ -209,6 +209,10 @@ public final class AcceptedLoss {
             Folders.sync(cluster.dir());
         }
         return difference;
+    }
+
+    private Reconciliation reconciliation() {
+        return new Reconciliation(cluster, giveUp, orders, report);
     }
 
     private Answer ask(String command, Message request) throws IOException {

@@ -1,20 +1,14 @@
 package dev.tallowpay.cluster.cut;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.cut.Sales;
-import dev.tallowpay.store.api.v4.RestoreHold;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Map;
@@ -50,20 +44,14 @@ record SaleLists(Cut cut, Map<Integer, Sales> parts) implements SaleLines.Lists 
         readFiles(SaleLines.FILE, Sales::getListBytes, chunks::accept);
     }
 
-    /** Visits the payments of held orders. They may not fit in memory, so they pass through that file. */
-    void readHeld(Path scratch, Consumer<RestoreHold> visitor) throws IOException {
-        try (FileChannel file = FileChannel.open(scratch, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE)) {
-            readFiles(SaleLines.HELD_FILE, Sales::getHeldBytes, chunk -> {
+    /** Writes the entries of all listed orders to a new file, since they may not fit in memory. */
+    void copyEntriesTo(Path target) throws IOException {
+        try (FileChannel file = FileChannel.open(target, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            readFiles(SaleLines.ENTRIES_FILE, Sales::getHeldBytes, chunk -> {
                 while (chunk.hasRemaining()) {
                     file.write(chunk);
                 }
             });
-            InputStream payments = new BufferedInputStream(Channels.newInputStream(file.position(0)));
-            for (RestoreHold next = RestoreHold.parseDelimitedFrom(payments);
-                    next != null;
-                    next = RestoreHold.parseDelimitedFrom(payments)) {
-                visitor.accept(next);
-            }
         }
     }
 

@@ -6,7 +6,9 @@ import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.api.v4.ShipmentReceipt;
+import dev.tallowpay.store.format.KnownCommands;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.function.Consumer;
 
 /** Takes an old copy of slots to the group that has lost them, and says how old it is. */
@@ -23,13 +25,24 @@ record SlotCarrier(Groups groups, int target, Consumer<String> report) {
         }
     }
 
+    /** A copy in an earlier format does not say so itself. */
+    private Shipment markedAsOld(Shipment shipment) throws IOException {
+        if (groups.format(target) < KnownCommands.LOSS_FORMAT) {
+            return shipment.toBuilder().clearLeftMs().build();
+        }
+        int unmarked = Slots.parse(shipment.getGranted()).size() - shipment.getLeftMsCount();
+        return shipment.toBuilder()
+                .addAllLeftMs(Collections.nCopies(unmarked, 0L))
+                .build();
+    }
+
     /** Returns whether the target then holds them all. */
     boolean carry(String sourceName, Source source, Slots slots) throws IOException {
         ShipAgain begin = ShipAgain.newBuilder()
                 .setMove(Move.newBuilder().setTarget(target).setSlots(slots.toBytes()))
                 .build();
         for (ShipAgain step = begin; ; ) {
-            Shipment shipment = source.ship(step);
+            Shipment shipment = markedAsOld(source.ship(step));
             ShipmentReceipt receipt = shipment.getCopy() == 0
                     ? ShipmentReceipt.getDefaultInstance()
                     : groups.ask(target, "unload", shipment).getMove().getReceipt();

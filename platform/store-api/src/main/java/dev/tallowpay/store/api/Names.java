@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** How format 4 spells parties, texts and serials. */
 public final class Names {
@@ -46,6 +47,15 @@ public final class Names {
             case OPERATOR -> "operator:" + party.getOperator();
             case OTHER, ROLE_NOT_SET -> party.getOther();
         };
+    }
+
+    /** The inverse of {@link #subject}. */
+    public static Party party(String subject) {
+        String id = subject.substring(subject.indexOf(':') + 1);
+        return Stream.of(shopper(id), merchant(id), operator(id))
+                .filter(party -> subject(party).equals(subject))
+                .findFirst()
+                .orElseGet(() -> Party.newBuilder().setOther(subject).build());
     }
 
     public static int slotOf(Party party) {

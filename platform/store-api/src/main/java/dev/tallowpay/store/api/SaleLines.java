@@ -2,6 +2,7 @@ package dev.tallowpay.store.api;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.OrderEntry;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.RestoreHold;
@@ -27,27 +28,19 @@ public final class SaleLines {
         void read(Consumer<ByteBuffer> chunks) throws IOException;
     }
 
-    /** Beside the lines of held orders: a {@link RestoreHold} for each of their payments and ends, after its length. */
-    public static final String HELD_FILE = "held";
+    /** Beside the lines of orders: an {@link OrderEntry} for each, after its length. */
+    public static final String ENTRIES_FILE = "entries";
 
     public record Sale(int product, long reservation) {
-        /** A held order may have neither, so a digest of its names stands for both. What each party may lack is counted apart. */
-        public static Sale ofOrder(Party lacking, Party other, ByteString serial) {
-            String names = Names.subject(lacking)
+        /** An order may have neither, so a digest of its names stands for both. */
+        public static Sale ofOrder(Party merchant, Party shopper, ByteString serial) {
+            String names = Names.subject(merchant)
                     + '\0'
-                    + Names.subject(other)
+                    + Names.subject(shopper)
                     + '\0'
                     + HexFormat.of().formatHex(serial.toByteArray());
             ByteBuffer digest = Names.serial(Names.text(names)).asReadOnlyByteBuffer();
             return new Sale(digest.getInt(), digest.getLong());
-        }
-
-        /** The order that must be unmatched for this to be due. */
-        public static Sale of(RestoreHold hold) {
-            return ofOrder(
-                    partyOf(hold),
-                    hold.getEntry().getCounterparty(),
-                    hold.getEntry().getSerial());
         }
     }
 
@@ -55,6 +48,22 @@ public final class SaleLines {
 
     public static Party partyOf(RestoreHold hold) {
         return hold.hasShopper() ? Names.shopper(hold.getShopper()) : Names.merchant(hold.getMerchant());
+    }
+
+    public static Sale orderOf(OrderEntry side) {
+        return Sale.ofOrder(merchantOf(side), shopperOf(side), side.getEntry().getSerial());
+    }
+
+    public static Party merchantOf(OrderEntry side) {
+        return switch (side.getOwner().getRoleCase()) {
+            case MERCHANT -> side.getOwner();
+            case SHOPPER -> side.getEntry().getCounterparty();
+            default -> Names.merchant(side.getEntry().getStatus().getMerchant());
+        };
+    }
+
+    public static Party shopperOf(OrderEntry side) {
+        return side.getOwner().hasShopper() ? side.getOwner() : side.getEntry().getCounterparty();
     }
 
     public static boolean endsHold(Entry entry) {
@@ -80,11 +89,11 @@ public final class SaleLines {
      */
     public static long[] unmatched(int products, Lists lists, long passes) throws IOException {
         long[] unmatched = new long[products];
-        match(lists, passes, (sale, units) -> unmatched[sale.product()] += units);
+        match(lists, passes, (sale, units) -> unmatched[sale.product()] += Math.max(0, units));
         return unmatched;
     }
 
-    /** Visits each sale whose lines add up to more than zero, with that sum. */
+    /** Visits each sale whose lines do not add up to zero, with that sum. */
     public static void match(Lists lists, long passes, ObjIntConsumer<Sale> unmatched) throws IOException {
         for (long pass = 0; pass < passes; pass++) {
             long share = pass;
@@ -98,7 +107,7 @@ public final class SaleLines {
                     }
                 }
             });
-            open.values().removeIf(units -> units <= 0);
+            open.values().removeIf(units -> units == 0);
             open.forEach(unmatched::accept);
         }
     }

@@ -2,6 +2,7 @@ package dev.tallowpay.store.commands;
 
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
@@ -10,24 +11,20 @@ import dev.tallowpay.store.api.v4.Detach;
 import dev.tallowpay.store.api.v4.Fence;
 import dev.tallowpay.store.api.v4.MoveAnswer;
 import dev.tallowpay.store.api.v4.MoveStep;
-import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.OrderEntry;
 import dev.tallowpay.store.api.v4.Recalled;
+import dev.tallowpay.store.api.v4.Reconcile;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Reserve;
 import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Tick;
 import dev.tallowpay.store.api.v4.Write;
-import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.moves.Holdings;
-import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.FlatCheckout;
-import dev.tallowpay.store.requests.FlatEntry;
-import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.NotHere;
-import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.Step;
@@ -165,6 +162,7 @@ public final class Commands {
                 if (!command.getAcceptLoss().getNoneKnown()) {
                     parts.links.acceptLoss();
                     parts.recounts.doubt(holdings.held());
+                    parts.losses.accept(holdings.held());
                 }
                 appliedAWrite |= !parts.links.lostHistory();
             }
@@ -177,6 +175,7 @@ public final class Commands {
                 parts.recounts.apply(command.getRecount());
             }
             case RESTORE_HOLD -> answer.mergeFrom(restoreHold(request));
+            case RECONCILE -> answer.mergeFrom(reconcile(request));
             case TICK -> tick(command.getTick());
             case MOVE -> {
                 if (command.getMove().hasTake() || command.getMove().hasReopen()) {
@@ -201,8 +200,10 @@ public final class Commands {
     }
 
     private MoveAnswer move(MoveStep move, boolean answered) {
+        Slots awaited = Slots.parse(move.getTake().getGranted()).minus(holdings.held());
         MoveAnswer.Builder answer = parts.moves.make(move, answered, parts.links.lostHistory()).toBuilder();
         bindings.takeFrom(move.getTake());
+        parts.losses.takeOldCopy(move.getTake(), awaited.within(holdings.held()));
         if (answer.hasShipment()) {
             answer.setShipment(bindings.addTo(answer.getShipment()));
         }
@@ -280,20 +281,32 @@ public final class Commands {
 
     private Answer restoreHold(Request request) {
         RestoreHold hold = request.getCommand().getRestoreHold();
-        Party party = RequestChecks.check(hold);
-        byte[] owner = holdings.requireOpen(Parties.keyOf(party));
-        SealedOrder sealed = new SealedOrder(recalled(owner, request).getOrderList());
+        byte[] owner = holdings.requireOpen(Parties.keyOf(RequestChecks.check(hold)));
+        Recalled sealed = recalled(owner, request);
         if (parts.links.lostHistory()) {
             return Answers.rejected(Rejection.Reason.HISTORY_LOST);
         }
-        SealedOrder order = parts.past.order(party, Recall.orderOf(hold), sealed);
-        if (hold.hasShopper() ? order.awaits(hold.getEntry()) : order.sale() == null) {
-            FlatNotice notice = FlatNotice.of(Owner.of(party), FlatEntry.of(hold.getEntry()));
-            changing();
-            if (hold.hasMerchant()) {
-                parts.recounts.undoFor(owner, hold.getEntry());
+        changing();
+        parts.restored.restore(hold, sealed);
+        return Answers.APPLIED;
+    }
+
+    private Answer reconcile(Request request) {
+        if (parts.links.lostHistory()) {
+            return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+        }
+        Reconcile reconcile = request.getCommand().getReconcile();
+        changing();
+        step.takeLastOpeningCredit();
+        switch (reconcile.getKindCase()) {
+            case RESTORE -> {
+                OrderEntry lost = RequestChecks.check(reconcile.getRestore());
+                byte[] owner = holdings.requireOpen(Parties.keyOf(lost.getOwner()));
+                return parts.restored.restore(lost, recalled(owner, request));
             }
-            parts.notices.take(notice);
+            case LOST_PAYMENTS -> parts.losses.note(reconcile.getLostPayments());
+            case DONE_THROUGH_MS -> parts.losses.reconcileThrough(reconcile.getDoneThroughMs());
+            case KIND_NOT_SET -> throw new InvalidRequest("unknown step of a reconciliation");
         }
         return Answers.APPLIED;
     }

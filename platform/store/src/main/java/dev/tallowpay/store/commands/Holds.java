@@ -14,6 +14,7 @@ import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.HoldRecordOrBuilder;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OrderStatus;
+import dev.tallowpay.store.api.v4.OrderStatusOrBuilder;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.format.KnownCommands;
@@ -47,15 +48,21 @@ public record Holds(OpenHolds open, Shelves shelves, Notices notices, Step step)
             status.setState(OrderStatus.State.HELD).setHeldUntilMs(untilMs);
             Answer answer = end(merchant, hold, entry.setHeldChange(total).setStatus(status));
             if (answer.hasDecision()) {
-                funded.clearHoldS()
-                        .setAmount(total)
-                        .setExpiresMs(untilMs)
-                        .getTermsBuilder()
-                        .clearCard();
-                open.put(OpenHolds.rowOf(StorageKeys.owner(merchant), hold.getOrder()), funded.build());
+                open.put(StorageKeys.owner(merchant), funded(hold, total, status));
             }
             return answer;
         });
+    }
+
+    /** An unfunded order's hold, once it has that status. */
+    static HoldRecord funded(HoldRecord hold, long amount, OrderStatusOrBuilder status) {
+        return hold.toBuilder()
+                .clearHoldS()
+                .setFunder(status.getFunder())
+                .setAmount(amount)
+                .setExpiresMs(status.getHeldUntilMs())
+                .setTerms(hold.getTerms().toBuilder().clearCard())
+                .build();
     }
 
     Answer capture(Party merchant, Capture capture, SealedOrder order, Entry.Builder entry) {
@@ -94,6 +101,9 @@ public record Holds(OpenHolds open, Shelves shelves, Notices notices, Step step)
     /** A hold that is due ends here, so that no answer depends on when the next tick comes. */
     private Answer ifHeld(Party merchant, OrderId id, SealedOrder order, Function<HoldRecord, Answer> ending) {
         HoldRecord hold = open.get(StorageKeys.owner(merchant), id);
+        if (open.isInDoubt(StorageKeys.owner(merchant), hold)) {
+            return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+        }
         if (hold.hasOrder() && !open.isDue(StorageKeys.owner(merchant), hold)) {
             Rejection.Reason obstacle = notices.obstacleTo(StorageKeys.owner(Names.shopper(id.getShopper())));
             return obstacle == null ? ending.apply(hold) : Answers.rejected(obstacle);

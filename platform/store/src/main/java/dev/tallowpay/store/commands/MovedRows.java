@@ -6,10 +6,12 @@ import dev.tallowpay.store.api.v4.EditsRecord;
 import dev.tallowpay.store.api.v4.ExpiringKeyRecord;
 import dev.tallowpay.store.api.v4.FenceRecord;
 import dev.tallowpay.store.api.v4.HoldRecord;
+import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.api.v4.MerchantRecord;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.ReservationRecord;
 import dev.tallowpay.store.api.v4.RevocationList;
+import dev.tallowpay.store.api.v4.SellersRecord;
 import dev.tallowpay.store.moves.Unloading;
 import dev.tallowpay.store.requests.Fields;
 import dev.tallowpay.store.requests.InvalidRequest;
@@ -21,7 +23,13 @@ import dev.tallowpay.store.table.StorageKeys;
 
 /** Stores a row that a move brings or discards, with what the shard keeps beside it. */
 public record MovedRows(
-        Rows rows, ExpiringKeys keys, Reservations reservations, OpenHolds holds, RevokedTokens revoked, OwedFees fees)
+        Rows rows,
+        ExpiringKeys keys,
+        Reservations reservations,
+        OpenHolds holds,
+        RevokedTokens revoked,
+        OwedFees fees,
+        Losses losses)
         implements Unloading.RowSink {
     @Override
     public void check(byte[] key, byte[] value) {
@@ -32,8 +40,11 @@ public record MovedRows(
             case PRODUCT -> ProductRecord.parser();
             case RESERVATION -> ReservationRecord.parser();
             case HOLD -> HoldRecord.parser();
-            case FENCE -> RevokedTokens.isRow(key) ? RevocationList.parser() : FenceRecord.parser();
-            case MERCHANT -> MerchantRecord.parser();
+            case FENCE ->
+                Losses.isRow(key)
+                        ? LossRecord.parser()
+                        : RevokedTokens.isRow(key) ? RevocationList.parser() : FenceRecord.parser();
+            case MERCHANT -> Losses.isRowOfSellers(key) ? SellersRecord.parser() : MerchantRecord.parser();
         };
         InvalidRequest.unless(
                 Fields.parse(parser, value).getUnknownFields().getSerializedSize() == 0,
@@ -53,6 +64,8 @@ public record MovedRows(
             default -> {
                 if (OwedFees.isRow(key)) {
                     fees.put(key, Records.parse(MerchantRecord.parser(), value));
+                } else if (Losses.isRow(key)) {
+                    losses.put(StorageKeys.slot(key), Records.parse(LossRecord.parser(), value));
                 } else {
                     rows.put(key, value);
                 }
@@ -66,6 +79,8 @@ public record MovedRows(
             reservations.remove(key);
         } else if (OwedFees.isRow(key)) {
             fees.remove(key);
+        } else if (Losses.isRow(key)) {
+            losses.put(StorageKeys.slot(key), LossRecord.getDefaultInstance());
         } else {
             rows.delete(key);
         }

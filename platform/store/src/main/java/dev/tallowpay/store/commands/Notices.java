@@ -134,13 +134,14 @@ public record Notices(
     /** The same, just after {@link Postings#seek}. */
     void transferFromCurrent(Owner from, Movement movement) {
         postings.post(from, movement.ownEntry(out, step.timeMs()), movement.keySerial());
+        Movement told = step.format() >= KnownCommands.LOSS_FORMAT ? movement.withKeyInItsStatus() : movement;
         Owner to = movement.to();
         if (to != null) {
-            send(FlatNotice.of(to, movement.othersEntry(out, step.timeMs(), from)));
+            send(FlatNotice.of(to, told.othersEntry(out, step.timeMs(), from)));
         }
         Owner funder = movement.funder();
         if (funder != null && movement.amount() != 0) {
-            send(FlatNotice.of(funder, movement.fundersEntry(out, step.timeMs())));
+            send(FlatNotice.of(funder, told.fundersEntry(out, step.timeMs())));
         }
     }
 }

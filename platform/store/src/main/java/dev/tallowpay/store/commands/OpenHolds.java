@@ -33,7 +33,7 @@ import java.util.function.BiConsumer;
 public final class OpenHolds {
     private static final int PER_TICK = 256;
 
-    /** For a hold that is due in a slot which is on its way. */
+    /** For a hold that is due in a slot which is on its way, or that is in doubt. */
     private static final long PUT_OFF_MILLIS = 1_000;
 
     private final Rows rows;
@@ -41,8 +41,11 @@ public final class OpenHolds {
     private final Holdings holdings;
     private final GroupRecord.Builder group;
     private final Reprieves reprieves;
+    private final Losses losses;
 
-    public OpenHolds(Rows rows, Table table, Holdings holdings, GroupRecord.Builder group, Reprieves reprieves) {
+    public OpenHolds(
+            Rows rows, Table table, Holdings holdings, GroupRecord.Builder group, Reprieves reprieves, Losses losses) {
+        this.losses = losses;
         this.reprieves = reprieves;
         this.rows = rows;
         this.table = table;
@@ -57,6 +60,11 @@ public final class OpenHolds {
     /** It has no order if there is none. */
     HoldRecord get(byte[] merchant, OrderId order) {
         return rows.get(HoldRecord.parser(), rowOf(merchant, order));
+    }
+
+    /** Whether it may have ended in lost history. One that is missing may yet come back. */
+    boolean isInDoubt(byte[] merchant, HoldRecord hold) {
+        return losses.leaveInDoubt(merchant, hold.getSoldMs());
     }
 
     boolean isDue(byte[] merchant, HoldRecord hold) {
@@ -95,10 +103,12 @@ public final class OpenHolds {
         } else if (!earlier.hasOrder()) {
             hold.setExpiresMs(terms.getExpiresMs()).setHoldS(sale.getHoldS());
         }
-        put(rowOf(merchant, order), hold.build());
+        put(merchant, hold.build());
     }
 
-    void put(byte[] row, HoldRecord hold) {
+    /** The merchant is given by the key of any of its rows. */
+    void put(byte[] merchant, HoldRecord hold) {
+        byte[] row = rowOf(StorageKeys.ownerOf(merchant), hold.getOrder());
         rows.put(row, hold.toByteArray());
         enqueue(hold.getExpiresMs(), row, hold.getOrder());
     }
@@ -140,7 +150,7 @@ public final class OpenHolds {
             if (!hold.hasOrder() || hold.getExpiresMs() > now || holdings.hasLeft(row)) {
                 continue;
             }
-            if (!holdings.isOpen(row)) {
+            if (!holdings.isOpen(row) || isInDoubt(row, hold)) {
                 enqueue(now + PUT_OFF_MILLIS, row, hold.getOrder());
             } else if (isDue(row, hold)) {
                 expire.accept(StorageKeys.ownerOf(row), hold);

@@ -1,9 +1,11 @@
 package dev.tallowpay.store.commands;
 
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
 import dev.tallowpay.store.digest.Effects;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.moves.Cargo;
 import dev.tallowpay.store.moves.Departures;
@@ -46,6 +48,7 @@ public final class Parts {
     public final Restrictions restrictions;
     public final RevokedTokens revoked;
     public final OpenHolds openHolds;
+    public final Losses losses;
     public final Recall recall;
     public final Past past;
     public final Keys keys;
@@ -63,6 +66,7 @@ public final class Parts {
     final Bars bars;
     final Reprieves reprieves;
     final Writes writes;
+    final RestoredEntries restored;
     final Checkouts checkouts;
 
     private final ShardFeeds feeds;
@@ -95,7 +99,8 @@ public final class Parts {
         bars = new Bars(table, record);
         revoked = new RevokedTokens(rows, table, record);
         reprieves = new Reprieves(rows, holdings, record);
-        openHolds = new OpenHolds(rows, table, holdings, record, reprieves);
+        losses = new Losses(rows, table, holdings, step);
+        openHolds = new OpenHolds(rows, table, holdings, record, reprieves, losses);
 
         Postings postings = new Postings(accounts, recent, effects, step, load);
         fees = new OwedFees(table, record);
@@ -104,10 +109,11 @@ public final class Parts {
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(openHolds, shelves, notices, step);
         inbox = new Inbox(holdings, record, notices, links, outbox);
-        writes = new Writes(keys, recent, payments, holds, shelves, links);
+        writes = new Writes(keys, recent, payments, holds, shelves, links, losses);
+        restored = new RestoredEntries(keys, holds, recounts);
         checkouts = new Checkouts(holdings, rows, recall, keys, payments, step);
 
-        MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, revoked, fees);
+        MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, revoked, fees, losses);
         Unloading unloading = new Unloading(holdings, table, moved, history, recent);
         moves = new Moves(
                 new Departures(holdings, step, slots -> new Cargo(slots, table, moved::save, history)),
@@ -115,6 +121,7 @@ public final class Parts {
                 unloading,
                 reopened -> {
                     recounts.doubt(reopened);
+                    losses.replace(reopened, holdings::leftMs);
                     openHolds.queueAgain(reopened);
                     published.voidCopies();
                 });
@@ -124,7 +131,11 @@ public final class Parts {
 
     /** Part of an old copy of slots, whose limited products are therefore in doubt. */
     public Shipment shipAgain(ShipAgain request) {
-        return recounts.inDoubt(moves.departures().shipAgain(request));
+        Shipment.Builder old = recounts.inDoubt(moves.departures().shipAgain(request)).toBuilder();
+        if (step.format() >= KnownCommands.LOSS_FORMAT) {
+            Slots.parse(old.getGranted()).stream().forEach(slot -> old.addLeftMs(holdings.leftMs(slot)));
+        }
+        return old.build();
     }
 
     /** Whether it has no slot, and no notice that is not acknowledged. */

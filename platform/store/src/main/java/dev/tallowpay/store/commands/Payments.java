@@ -109,16 +109,22 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
         Answer answer = pay(merchant, Names.shopper(refund.getOrder().getShopper()), refund.getAmount() - fee, entry);
         if (answer.getDecision().hasApplied()) {
             notices.owe(Owner.of(merchant), Span.of(order.operator()), -fee);
-            return Answers.applied(refunded(entry, notices.step()));
+            return Answers.applied(refunded(entry.setTimeMs(notices.step().timeMs()), notices.step()));
         }
         return answer;
     }
 
     /** Gateways of earlier releases could not wait for a refund's credit. */
     static Applied.Builder refunded(EntryOrBuilder refund, Step step) {
-        return step.format() < KnownCommands.MARKET_FORMAT
-                ? Applied.newBuilder()
-                : Applied.newBuilder().setRefundVersion(refund.getStatus().getVersion());
+        Applied.Builder applied = Applied.newBuilder();
+        if (step.format() >= KnownCommands.MARKET_FORMAT) {
+            applied.setRefundVersion(refund.getStatus().getVersion());
+        }
+        if (step.format() >= KnownCommands.LOSS_FORMAT) {
+            applied.setRefundedMs(refund.getTimeMs())
+                    .setRefundedFunder(refund.getStatus().getFunder());
+        }
+        return applied;
     }
 
     Answer bookLoss(Party account, long change, Entry.Builder entry) {

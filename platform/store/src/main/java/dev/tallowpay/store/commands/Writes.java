@@ -2,11 +2,13 @@ package dev.tallowpay.store.commands;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Fence;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
@@ -32,9 +34,18 @@ public final class Writes {
     private final Holds holds;
     private final Shelves shelves;
     private final Links links;
+    private final Losses losses;
     private int cartBytes;
 
-    public Writes(Keys keys, RecentHistory recent, Payments payments, Holds holds, Shelves shelves, Links links) {
+    public Writes(
+            Keys keys,
+            RecentHistory recent,
+            Payments payments,
+            Holds holds,
+            Shelves shelves,
+            Links links,
+            Losses losses) {
+        this.losses = losses;
         this.keys = keys;
         this.recent = recent;
         this.payments = payments;
@@ -101,12 +112,26 @@ public final class Writes {
         return Answers.decided(decision.toBuilder().setRequestId(write.getKey().getRequestId()));
     }
 
+    /** Whether it is about a step of a held order, or the key of one, that the reconciliation of a loss may restore. */
+    private boolean mayYetComeBack(byte[] owner, Write write, SealedOrder order) {
+        if (write.hasCloseKey()) {
+            return write.getOwner().hasMerchant() && losses.isUnreconciled(owner);
+        }
+        Event sale = write.hasRefund() ? order.sale() : null;
+        return sale != null
+                && OrderTerms.opensHold(sale.getEntry())
+                && losses.leaveInDoubt(owner, sale.getEntry().getTimeMs());
+    }
+
     private Answer firstTime(byte[] owner, byte[] serial, Write write, Recalled sealed) {
         Party party = write.getOwner();
         Entry.Builder entry = Entry.newBuilder().setKey(write.getKey()).setSerial(ByteString.copyFrom(serial));
         OrderId id = Recall.orderOf(write);
         SealedOrder order =
                 id == null ? SealedOrder.UNKNOWN : keys.past().order(party, id, new SealedOrder(sealed.getOrderList()));
+        if (mayYetComeBack(owner, write, order)) {
+            return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+        }
         return switch (write.getKindCase()) {
             case CHECKOUT -> payments.checkout(party, write.getCheckout(), entry);
             case TOP_UP -> payments.topUp(party, write.getTopUp(), entry);

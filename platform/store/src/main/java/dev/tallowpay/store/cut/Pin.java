@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,9 +88,9 @@ record Pin(Path folder, PinFiles files, long index, int shard, int foundingShard
         }
     }
 
-    Sales listHeld(List<ByteString> recollections) throws IOException {
+    Sales listOrders(BitSet seconds, List<ByteString> recollections) throws IOException {
         try (SavedState state = open()) {
-            return HeldOrders.list(state, recollections, files::chunk, folder);
+            return OrderLists.list(seconds, state, recollections, files::chunk, folder);
         }
     }
 

@@ -146,7 +146,7 @@ public final class SalesCount {
         return Sale.ofOrder(
                 entry.getCounterparty(),
                 Names.shopper(shopper.substring(SHOPPER.length())),
-                HeldOrders.serialOf(entry));
+                OrderLists.serialOf(entry));
     }
 
     private void write(String merchant, Entry order, int sign) {

@@ -18,10 +18,10 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.MoveStep;
 import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Reconcile;
 import dev.tallowpay.store.api.v4.Recount;
 import dev.tallowpay.store.api.v4.Reopen;
 import dev.tallowpay.store.api.v4.Request;
-import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
@@ -33,6 +33,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -85,7 +86,7 @@ public final class StoreConsole implements Console {
                 ask(Command.newBuilder().setAcceptLoss(AcceptLoss.newBuilder().setNoneKnown(true)));
             case "fence-all" -> ask(Command.newBuilder().setFenceAll(Long.parseLong(words.get(1))));
             case "recount" -> ask(Command.newBuilder().setRecount(parse(Recount.parser(), words)));
-            case "restore-hold" -> ask(Command.newBuilder().setRestoreHold(parse(RestoreHold.parser(), words)));
+            case "reconcile" -> ask(Command.newBuilder().setReconcile(parse(Reconcile.parser(), words)));
             case "seal" -> ask(Command.newBuilder().setSeal(Seal.getDefaultInstance()));
             case "write" -> ask(Command.newBuilder().setWrite(parse(Write.parser(), words)));
             case "query" -> ask(parse(Query.parser(), words).toBuilder());
@@ -138,7 +139,12 @@ public final class StoreConsole implements Console {
                         pin -> pin.count(
                                 Recount.parseFrom(ByteString.fromHex(rest.getFirst())),
                                 fromHex(rest.subList(1, rest.size()))));
-            case "list-held" -> pins.await(cut, pin -> pin.listHeld(fromHex(rest)));
+            case "list-orders" ->
+                pins.await(
+                        cut,
+                        pin -> pin.listOrders(
+                                BitSet.valueOf(HexFormat.of().parseHex(rest.getFirst())),
+                                fromHex(rest.subList(1, rest.size()))));
             case "read" -> pins.get(cut).files().read(rest.get(0), Long.parseLong(rest.get(1)));
             case "keep" -> {
                 pins.renew(cut);

@@ -59,6 +59,9 @@ public final class KnownCommands {
     /** From this one on, slots take along their group's grace and its fence for all reservations. */
     public static final int BINDINGS_FORMAT = 8;
 
+    /** From this one on, slots remember their losses, and the parties of an order are brought to agree after one. */
+    public static final int LOSS_FORMAT = 8;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 8;
 
@@ -160,6 +163,13 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_8 = """
+            Command 30
+            Reconcile 1 2 3
+            OrderEntry 1 2
+            LostPayments 1
+            LostPayments.Item 1 2
+            OrderStatus 10
+            Shipment 20
             Shipment 14 15
             SlotsGrace 1 2
             Grace 1 2

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.history;
 
+import dev.tallowpay.store.api.OrderStep;
 import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Entry;
@@ -67,6 +68,11 @@ public record SealedOrder(List<Event> events) {
         return sales().findFirst().orElse(null);
     }
 
+    /** Whether it has that step, of which any party's side may be given. A refund that a later one sums up is not seen. */
+    public boolean has(Entry step) {
+        return events.stream().anyMatch(event -> OrderStep.of(event.getEntry()).equals(OrderStep.of(step)));
+    }
+
     /** Whether this can be the end of its hold, which has had none. */
     public boolean awaits(Entry end) {
         return sales().map(Event::getEntry)
@@ -99,7 +105,7 @@ public record SealedOrder(List<Event> events) {
         if (sales == 0) {
             return null;
         }
-        return sales == 1 && latest != null ? latest : sum();
+        return sales == 1 && latest != null ? latest.toBuilder().clearKey().build() : sum();
     }
 
     private Stream<Event> sales() {

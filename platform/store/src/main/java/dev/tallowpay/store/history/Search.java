@@ -5,7 +5,6 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.EventDigests;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.CreditQuery;
-import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
@@ -93,10 +92,9 @@ final class Search {
     }
 
     boolean hasCredit(CreditQuery credit) throws IOException {
-        for (Hit block : blocksWithCredit(credit.getPayer(), credit.getSerial())) {
+        for (Hit block : blocksWithCredit(Credits.payerOf(owner, credit), credit.getSerial())) {
             if (read(block).withSerials(Set.of(credit.getSerial())).values().stream()
-                    .anyMatch(entry -> entry.getKind() == Entry.Kind.TOP_UP
-                            && entry.getCounterparty().equals(credit.getPayer()))) {
+                    .anyMatch(entry -> Credits.isSought(owner, entry, credit))) {
                 return true;
             }
         }

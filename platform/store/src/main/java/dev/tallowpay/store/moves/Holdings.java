@@ -5,6 +5,7 @@ import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.HoldingsRecord;
 import dev.tallowpay.store.api.v4.Whereabouts;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.Fields;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.NotHere;
@@ -14,6 +15,7 @@ import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -48,7 +50,9 @@ public final class Holdings {
     private final Set<Integer> detached;
     private final Set<Integer> stranding;
     private final long[] arrivedBefore = new long[Placement.SLOTS];
+    private final long[] leftMs = new long[Placement.SLOTS];
     private long allArrivedBefore;
+
     private volatile Placement placement;
     private int shards;
     private int target;
@@ -90,6 +94,8 @@ public final class Holdings {
         closed = record.getClosed();
         detached = new TreeSet<>(record.getDetachedList());
         stranding = new TreeSet<>(record.getStrandingList());
+
+        Arrays.setAll(leftMs, slot -> slot < record.getLeftMsCount() ? record.getLeftMs(slot) : 0);
         for (int slot = 0; slot < record.getArrivedBeforeCount(); slot++) {
             arrivedBefore[slot] = record.getArrivedBefore(slot);
             allArrivedBefore = Math.max(allArrivedBefore, arrivedBefore[slot]);
@@ -154,6 +160,11 @@ public final class Holdings {
     /** How many slots have ever come. */
     public long arrivals() {
         return handedOver + held().size() - founding.slotsOf(number).size();
+    }
+
+    /** The time until which the data that was kept of a slot goes; 0 if none was, or if it left before format 8. */
+    public long leftMs(int slot) {
+        return leftMs[slot];
     }
 
     long lastMove() {
@@ -282,6 +293,7 @@ public final class Holdings {
             keptAsOf = keptAsOf.merge(placement, gone::contains);
             keptUntilMillis = step.logTimeMs() + KEPT_MILLIS;
             handedOver += gone.size();
+            gone.stream().forEach(slot -> leftMs[slot] = keepsTimes() ? step.timeMs() : 0);
         }
         placement = merged;
         shards = Math.max(shards, merged.shards());
@@ -353,6 +365,7 @@ public final class Holdings {
 
     void spend(Slots slots) {
         kept = kept.minus(slots);
+        slots.stream().forEach(slot -> leftMs[slot] = 0);
         setSpent(spent.plus(slots), ByteString.EMPTY);
     }
 
@@ -377,6 +390,7 @@ public final class Holdings {
         kept = kept.minus(granted);
         granted.stream().forEach(slot -> arrivedBefore[slot] = openSegment);
         allArrivedBefore = Math.max(allArrivedBefore, openSegment);
+
         store();
     }
 
@@ -411,6 +425,10 @@ public final class Holdings {
         }
     }
 
+    private boolean keepsTimes() {
+        return step.format() >= KnownCommands.LOSS_FORMAT;
+    }
+
     private void store() {
         described = null;
         changes++;
@@ -436,6 +454,8 @@ public final class Holdings {
                         .addAllArrivedBefore(
                                 Arrays.stream(arrivedBefore).boxed().toList())
                         .setAttempt(attempt)
+                        .addAllLeftMs(
+                                keepsTimes() ? Arrays.stream(leftMs).boxed().toList() : List.of())
                         .build()
                         .toByteArray());
     }

@@ -3,6 +3,7 @@ package dev.tallowpay.store.queries;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.store.api.EventDigests;
+import dev.tallowpay.store.api.OrderStep;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.Events;
@@ -52,7 +53,7 @@ record EventPages(Past past) {
     static Event eventOf(long sequence, Entry entry) {
         return Event.newBuilder()
                 .setSequence(sequence)
-                .setEntry(entry.toBuilder().clearKey().clearReservation())
+                .setEntry(OrderStep.withoutKeys(entry).clearReservation())
                 .build();
     }
 

@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
 import dev.tallowpay.store.api.v4.GroupStanding;
 import dev.tallowpay.store.api.v4.KeyStatus;
+import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Progress;
@@ -78,7 +79,9 @@ public final class Queries {
                 answer.mergeFrom(feed.answer(query.getFeed()));
             } else if (query.hasOwner()) {
                 answer.mergeFrom(aboutOwner(query, request.getOpeningCredit()));
+                answer.setUnreconciled(parts.losses.isUnreconciled(Parties.keyOf(query.getOwner())));
             } else {
+                answer.setUnreconciled(query.hasSequences() && parts.losses.unreconciledMs() != 0);
                 answer.setFindings(aboutShard(query, logTimeMillis));
             }
         } catch (InvalidRequest e) {
@@ -95,6 +98,7 @@ public final class Queries {
                 .setFormat(group.getFormat())
                 .setGiving(parts.moves.departures().giving())
                 .putAllResumedAfter(parts.links.resumedAfter())
+                .setUnreconciledMs(parts.losses.unreconciledMs())
                 .setDrained(parts.isDrained())
                 .setClosed(holdings.isClosed())
                 .addAllDetached(IntStream.range(0, holdings.shards())
@@ -152,14 +156,7 @@ public final class Queries {
                 findings.setKey(settled == null ? KeyStatus.getDefaultInstance() : statusOf(settled));
             }
             case ORDER -> {
-                SealedOrder order = parts.past.order(party, query.getOrder());
-                Event sale = order.sale();
-                if (sale == null) {
-                    return Answers.rejected(Rejection.Reason.UNKNOWN_ORDER);
-                }
-                findings.getOrderBuilder()
-                        .setSale(EventPages.eventOf(sale.getSequence(), sale.getEntry()))
-                        .setStatus(requireNonNull(order.status()));
+                return order(party, query.getOrder());
             }
             case EVENTS -> {
                 long entries = parts.accounts.get(owner, 0).sequence();
@@ -188,13 +185,29 @@ public final class Queries {
         return Answer.newBuilder().setFindings(findings).build();
     }
 
+    private Answer order(Party party, OrderId id) {
+        Answer.Builder answer = Answer.newBuilder();
+        if (party.hasShopper() && party.getShopper().equals(id.getShopper())) {
+            answer.addAllOtherSellers(parts.losses.sellersOf(id));
+        }
+        SealedOrder order = parts.past.order(party, id);
+        Event sale = order.sale();
+        if (sale == null) {
+            return answer.mergeFrom(Answers.rejected(Rejection.Reason.UNKNOWN_ORDER))
+                    .build();
+        }
+        answer.getFindingsBuilder()
+                .getOrderBuilder()
+                .setSale(EventPages.eventOf(sale.getSequence(), sale.getEntry()))
+                .setStatus(requireNonNull(order.status()));
+        return answer.build();
+    }
+
     private boolean hasArrived(Party party, byte[] owner, CreditQuery credit) {
         if (credit.getRevokedBeforeS() != 0) {
             return parts.revoked.has(owner, credit.getRevokedBeforeS());
         }
-        return credit.getRefundVersion() == 0
-                ? parts.past.hasCredit(party, credit)
-                : parts.past.hasRefund(party, credit.getSerial(), credit.getRefundVersion());
+        return parts.past.hasCredit(party, credit);
     }
 
     private static KeyStatus statusOf(SettledKey settled) {

@@ -12,6 +12,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.history.Credits;
 import dev.tallowpay.store.history.EntryRange;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.SealedOrder;
@@ -158,24 +159,19 @@ public final class Past {
         return whole;
     }
 
-    /** Only an order's latest refund can be looked up, so it stands for the earlier ones. It can pass one only in a move. */
-    public boolean hasRefund(Party shopper, ByteString serial, long version) {
-        OrderId order = OrderId.newBuilder()
-                .setShopper(shopper.getShopper())
-                .setSerial(serial)
-                .build();
-        return withSerial(StorageKeys.owner(shopper), serial, Span.EMPTY, 0).stream()
-                        .anyMatch(item -> item.entry().getStatus().getVersion() >= version)
-                || history.orders(shopper, List.of(order)).getFirst().events().stream()
-                        .anyMatch(event -> event.getEntry().getStatus().getVersion() >= version);
-    }
-
     public boolean hasCredit(Party party, CreditQuery credit) {
+        byte[] owner = StorageKeys.owner(party);
+        Span serial = Span.of(credit.getSerial().toByteArray());
         Span payer = party.hasShopper() ? Span.EMPTY : Parties.idOf(StorageKeys.owner(credit.getPayer()));
-        return withSerial(StorageKeys.owner(party), credit.getSerial(), payer, 0).stream()
-                        .map(Item::entry)
-                        .anyMatch(entry -> entry.getKind() == Entry.Kind.TOP_UP
-                                && entry.getCounterparty().equals(credit.getPayer()))
+        List<Item> items = new ArrayList<>();
+        for (Segment segment : segmentsOf(owner)) {
+            if (credit.getRefundVersion() == 0) {
+                segment.withSerial(owner, serial, payer, 0, items::add);
+            } else {
+                segment.withRefund(owner, serial, payer, credit.getRefundVersion(), items::add);
+            }
+        }
+        return items.stream().anyMatch(item -> Credits.isSought(party, item.entry(), credit))
                 || history.hasCredit(party, credit);
     }
 

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.OrderStep;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Event;
+import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.OrderEntry;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
@@ -54,6 +57,16 @@ public record Recall(History history) {
             RestoreHold hold = command.getRestoreHold();
             return order(RequestChecks.check(hold), orderOf(hold));
         }
+        if (command.getReconcile().hasRestore()) {
+            OrderEntry lost = RequestChecks.check(command.getReconcile().getRestore());
+            Key key = lost.getEntry().getStatus().getKey();
+            Recalled order = order(lost.getOwner(), orderOf(lost));
+            return key.hasText() && lost.getOwner().hasMerchant()
+                    ? order.toBuilder()
+                            .mergeFrom(key(lost.getOwner(), key.getText()))
+                            .build()
+                    : order;
+        }
         if (!command.hasWrite()) {
             return Recalled.getDefaultInstance();
         }
@@ -70,10 +83,9 @@ public record Recall(History history) {
         Recalled.Builder recalled = Recalled.newBuilder();
         for (Event event : history.orders(owner, List.of(order)).getFirst().events()) {
             recalled.addOrder(event.toBuilder()
-                    .setEntry(event.getEntry().toBuilder()
+                    .setEntry(OrderStep.withoutKeys(event.getEntry())
                             .clearLines()
                             .clearReference()
-                            .clearKey()
                             .clearTransitMs()));
         }
         return recalled.build();
@@ -85,6 +97,10 @@ public record Recall(History history) {
 
     public static OrderId orderOf(RestoreHold hold) {
         return requireNonNull(SealedOrder.orderOf(SaleLines.partyOf(hold), hold.getEntry()));
+    }
+
+    public static OrderId orderOf(OrderEntry entry) {
+        return requireNonNull(SealedOrder.orderOf(entry.getOwner(), entry.getEntry()));
     }
 
     public static @Nullable OrderId orderOf(Write write) {

@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries and keys between two seals, in memory and as bytes. Once adding has stopped, two threads may read. */
 final class Segment {
-    /** What an item is found by. A refund is found apart from its order's other entries, and only the latest is. */
+    /** What an item is found by. A refund is found apart from its order's other entries, the latest by its order, and each by its version. */
     private enum By {
         KEY,
         SEQUENCE,
         SERIAL,
-        REFUND
+        REFUND,
+        VERSION
     }
 
     private final Hasher hasher;
@@ -82,7 +83,8 @@ final class Segment {
     }
 
     private void addRefund(byte[] owner, Span shopper, FlatEntry refund, int address) {
-        long hash = hasher.of(hashOf(hashOf(owner), By.REFUND, refund.serial()), shopper);
+        long hash = hashOfRefunds(hashOf(owner), refund.serial(), shopper);
+        index.add(hasher.of(hash + By.VERSION.ordinal(), refund.version()), address);
         int earlier = index.find(
                 hash,
                 at -> isAbout(pages.at(at), owner, refund.serial(), shopper)
@@ -150,7 +152,22 @@ final class Segment {
         long ofOwner = hashOf(owner);
         keys.find(hashOf(ofOwner, By.KEY, serial), visit);
         index.find(hasher.of(hashOf(ofOwner, By.SERIAL, serial), shopper), visit);
-        index.find(hasher.of(hashOf(ofOwner, By.REFUND, serial), shopper), visit);
+        index.find(hashOfRefunds(ofOwner, serial, shopper), visit);
+    }
+
+    /** Visits the order's refunds of this version, and seldom another of its entries. The arguments are as for {@link #withSerial}. */
+    void withRefund(byte[] owner, Span serial, Span shopper, long version, Consumer<Item> visitor) {
+        index.find(hasher.of(hashOfRefunds(hashOf(owner), serial, shopper) + By.VERSION.ordinal(), version), at -> {
+            Item item = pages.at(at);
+            if (isAbout(item, owner, serial, shopper)) {
+                visitor.accept(item);
+            }
+            return false;
+        });
+    }
+
+    private long hashOfRefunds(long ofOwner, Span serial, Span shopper) {
+        return hasher.of(hashOf(ofOwner, By.REFUND, serial), shopper);
     }
 
     /** For one thread, once adding has stopped. The result is good until the next call. */

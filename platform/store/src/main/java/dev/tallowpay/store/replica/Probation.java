@@ -122,6 +122,7 @@ final class Probation implements Service {
                     FENCE_ALL,
                     RECOUNT,
                     RESTORE_HOLD,
+                    RECONCILE,
                     TICK,
                     MOVE,
                     SEAL,

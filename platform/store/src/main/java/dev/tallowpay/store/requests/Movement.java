@@ -5,6 +5,8 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.table.Records;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,30 @@ public record Movement(
                 own.hasTerms() ? FlatTerms.of(own.getTerms()) : FlatTerms.NONE,
                 Span.of(own.getKey().toByteArray()),
                 own.hasKey() ? Names.serial(own.getKey().getText()).toByteArray() : null);
+    }
+
+    /** As the other sides of an order's step get it, so that they can give it back whole after a loss. */
+    public Movement withKeyInItsStatus() {
+        if (version == 0 || keySerial == null) {
+            return this;
+        }
+        Entry.Builder told = Records.parse(Entry.parser(), details).toBuilder();
+        told.getStatusBuilder().setKey(Records.parse(Key.parser(), key));
+        return new Movement(
+                kind,
+                to,
+                funder,
+                change,
+                heldChange,
+                feeChange,
+                serial,
+                Span.of(told.build().toByteArray()),
+                holdS,
+                reservation,
+                version,
+                terms,
+                key,
+                keySerial);
     }
 
     /** What it gives the other side. That is negative for a funding. */

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.requests;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.SaleLines;
@@ -11,6 +12,7 @@ import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.OrderEntry;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Request;
@@ -159,6 +161,35 @@ public final class RequestChecks {
                     OrderTerms.opensHold(entry) && entry.getChange() == 0 && !entry.hasKey(), "it is no held order");
         }
         return party;
+    }
+
+    /** Only as far as the store's own safety goes. Whether it fits its order is for {@code OrderRepair} to say. */
+    public static OrderEntry check(OrderEntry side) {
+        Party owner = side.getOwner();
+        Entry entry = side.getEntry();
+        Parties.keyOf(owner);
+        Parties.keyOf(entry.getCounterparty());
+        checkRole(!owner.hasOther()
+                && (owner.hasShopper()
+                        ? entry.getCounterparty().hasMerchant()
+                        : entry.getCounterparty().hasShopper()));
+        checkTime(entry.getTimeMs());
+        checkChange(entry.getHeldChange());
+        checkText(entry.getStatus().getKey().getText());
+        FlatEntry.parse(Span.of(entry.toBuilder().clearFeeChange().build().toByteArray()), false);
+        boolean fits = switch (entry.getKind()) {
+            case ORDER ->
+                owner.hasMerchant() && OrderTerms.opensHold(entry) && !entry.hasStatus() && entry.getHeldChange() >= 0;
+            case FUNDING, CAPTURE, VOID, EXPIRY, REFUND -> entry.getStatus().getVersion() > 0;
+            default -> false;
+        };
+        InvalidRequest.unless(
+                fits
+                        && entry.getSerial().size() == Names.SERIAL_BYTES
+                        && (owner.hasMerchant() || entry.getHeldChange() == 0)
+                        && (checkChange(entry.getFeeChange()) == 0 || (owner.hasMerchant() && entry.hasStatus())),
+                "it is no step of a held order");
+        return side;
     }
 
     public static long totalOf(Checkout checkout) {

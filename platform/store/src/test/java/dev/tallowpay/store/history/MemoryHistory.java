@@ -90,8 +90,7 @@ public final class MemoryHistory implements History {
     @Override
     public synchronized boolean hasCredit(Party owner, CreditQuery credit) {
         return entriesOf(owner).stream()
-                .anyMatch(entry -> entry.getKind() == Entry.Kind.TOP_UP
-                        && entry.getCounterparty().equals(credit.getPayer())
+                .anyMatch(entry -> Credits.isSought(owner, entry, credit)
                         && entry.getSerial().equals(credit.getSerial()));
     }
 

@@ -128,6 +128,7 @@ public final class ModelGroup {
                     FENCE_ALL,
                     RECOUNT,
                     RESTORE_HOLD,
+                    RECONCILE,
                     MOVE,
                     DETACH,
                     CLOSE_GROUP,

@@ -215,8 +215,12 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
                         .setRefunded(refunded)
                         .setFeeRefunded(feeRefunded));
         Answer answer = pay(merchant, shopper(order.getShopper()), refund.getAmount() - fee, entry);
+        Applied.Builder applied = Applied.newBuilder().setRefundVersion(status.getVersion() + 1);
+        if (group.format() >= KnownCommands.LOSS_FORMAT) {
+            applied.setRefundedMs(group.timeMs()).setRefundedFunder(status.getFunder());
+        }
         return answer.getDecision().hasApplied() && group.format() >= KnownCommands.MARKET_FORMAT
-                ? Answers.applied(Applied.newBuilder().setRefundVersion(status.getVersion() + 1))
+                ? Answers.applied(applied)
                 : answer;
     }
 

@@ -20,33 +20,27 @@ import dev.tallowpay.store.api.cut.Sales;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OrderStatus;
+import dev.tallowpay.store.api.v4.Reconcile;
 import dev.tallowpay.store.api.v4.Recount;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
-import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.Write;
-import dev.tallowpay.store.cut.HeldOrders;
 import dev.tallowpay.store.cut.SalesCount;
-import dev.tallowpay.store.history.SavedBlocks;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The merchant's shard goes back to a copy, at each stage of a sale whose payment survives. */
 class RecountTest {
@@ -202,6 +196,7 @@ class RecountTest {
         sell();
         lose(merchants, copy);
         recount();
+        reconcile();
 
         assertThat(merchants.decide(voiding)).isEqualTo(Outcome.APPLIED);
         assertThat(stock()).isZero();
@@ -251,6 +246,7 @@ class RecountTest {
         if (!recountFirst) {
             recount();
         }
+        reconcile();
 
         passTo(expiresMs - 1);
         assertThat(stock()).isZero();
@@ -283,7 +279,7 @@ class RecountTest {
 
         lose(merchants, copies.get(ordersInTheCopy));
         recount();
-        assertThat(lostHolds()).isEmpty();
+        reconcile();
         merchants.ask(voiding);
         passTenMinutes();
 
@@ -338,7 +334,7 @@ class RecountTest {
         offer("card", 0, true);
         lose(merchants, copy);
         recount();
-        lostHolds().forEach(merchants::ask);
+        reconcile();
         assertThat(stock()).isEqualTo(3);
 
         merchants.ask(capture("held"));
@@ -352,7 +348,7 @@ class RecountTest {
     }
 
     @Test
-    void aLostCardOrderWhoseShopperKnowsThatItWasPaidStaysAway() throws IOException {
+    void aLostCardOrderWhoseShopperKnowsThatItWasPaidComesBackPaid() throws IOException {
         setStock(5);
         Path copy = copy(merchants);
         offer("card", 0, true);
@@ -360,42 +356,101 @@ class RecountTest {
         merchants.settleWith(shoppers);
         lose(merchants, copy);
         recount();
+        reconcile();
 
-        assertThat(lostHolds()).isEmpty();
+        assertThat(stateOf(order(SHOPPER, "card"), merchants, MERCHANT)).isEqualTo(OrderStatus.State.PAID);
+        assertThat(merchants.balance(MERCHANT)).isEqualTo(5);
         assertThat(stock()).isEqualTo(4);
     }
 
-    /** The funder's first debit has no other side, and is what {@code accept-loss} books as lost. */
     @ParameterizedTest
-    @CsvSource({"false, EXPIRED, 5, 0, -7", "true, PAID, 4, 5, -12"})
-    void bothPartiesAgreeOnAnOrderWhoseFundingWasLost(
-            boolean fundedAgain, OrderStatus.State state, long stock, long merchantHas, long funderHas)
-            throws IOException {
+    @ValueSource(booleans = {false, true})
+    void aLostFundingComesBackWithItsKeyThoughTheOfferHasExpired(boolean sealed) throws IOException {
         setStock(5);
         offer("card", 0, true);
         Path copy = copy(merchants);
         OrderId order = order(SHOPPER, "card");
-        merchants.ask(Build.fund(MERCHANT, FUNDER, "f", order));
+        Request funding = changed(Build.fund(MERCHANT, FUNDER, "f", order), write -> write.setEpoch(++names));
+        merchants.ask(funding);
         merchants.settleWith(shoppers);
-        assertThat(shoppers.balance(FUNDER)).isEqualTo(-7);
+        if (sealed) {
+            seal();
+        }
         lose(merchants, copy);
         merchants.ask(recount());
-        assertThat(lostHolds()).isEmpty();
 
-        if (fundedAgain) {
-            merchants.ask(changed(Build.fund(MERCHANT, FUNDER, "f", order), write -> write.setEpoch(++names)));
+        passTo((1L << 46) + 600_000);
+        assertThat(merchants.decide(funding)).isEqualTo(Outcome.HISTORY_LOST);
+        assertThat(merchants.decide(changed(funding, write -> write.getCloseKeyBuilder())))
+                .isEqualTo(Outcome.HISTORY_LOST);
+        reconcile();
+        if (sealed) {
+            seal();
         }
-        Request.Builder afterTheOffer = tick().toBuilder().setAfterMs((1L << 46) + 600_000);
-        afterTheOffer.getCommandBuilder().getTickBuilder().setEpoch(++names);
-        merchants.ask(afterTheOffer.build());
+        passTenMinutes();
         merchants.settleWith(shoppers);
 
+        assertThat(merchants.ask(funding).getDecision()).matches(replay -> replay.getReplayed() && replay.hasApplied());
         assertThat(List.of(stateOf(order, merchants, MERCHANT), stateOf(order, shoppers, SHOPPER)))
-                .containsOnly(state);
-        assertThat(stock()).isEqualTo(stock);
-        assertThat(merchants.balance(MERCHANT)).isEqualTo(merchantHas);
-        assertThat(shoppers.balance(FUNDER)).isEqualTo(funderHas);
+                .containsOnly(OrderStatus.State.PAID);
+        assertThat(stock()).isEqualTo(4);
+        assertThat(merchants.balance(MERCHANT)).isEqualTo(5);
+        assertThat(shoppers.balance(FUNDER)).as("its fee, less the funding").isEqualTo(2 - 7);
         assertThat(shoppers.balance(SHOPPER)).isZero();
+    }
+
+    @Test
+    void aHoldThatHasExpiredInWhatIsLostDoesNotExpireAgain() throws IOException {
+        setStock(1);
+        hold();
+        Path held = copy(merchants);
+        passTo(nowMs + 86_400_000);
+        merchants.settleWith(shoppers);
+        lose(merchants, held);
+        merchants.reopen();
+        passTenMinutes();
+        recount();
+        reconcile();
+        passTenMinutes();
+        merchants.settleWith(shoppers);
+
+        assertThat(shoppers.balance(SHOPPER)).isZero();
+        assertThat(merchants.balance(MERCHANT)).isZero();
+        assertThat(stateOf(order(SHOPPER, "held"), merchants, MERCHANT)).isEqualTo(OrderStatus.State.EXPIRED);
+        assertThat(stock()).isOne();
+    }
+
+    @Test
+    void aHoldThatIsSoldAfterALossNeedNotWaitForItsReconciliation() throws IOException {
+        setStock(2);
+        Path unsold = copy(merchants);
+        sell();
+        lose(merchants, unsold);
+        recount();
+        passTenMinutes();
+        offer("new", 60, false);
+
+        assertThat(merchants.decide(capture("new"))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void theShopperOfAnOrderThatWasPaidTwiceGetsItsSecondEndBack() throws IOException {
+        setStock(2);
+        Path unpaid = copy(shoppers);
+        hold();
+        lose(shoppers, unpaid);
+        merchants.decide(write(MERCHANT, "first", Write.newBuilder().setVoidHold(order(SHOPPER, "held"))));
+        merchants.settleWith(shoppers);
+        passTenMinutes();
+        hold();
+        Path held = copy(shoppers);
+        merchants.decide(write(MERCHANT, "second", Write.newBuilder().setVoidHold(order(SHOPPER, "held"))));
+        merchants.settleWith(shoppers);
+        lose(shoppers, held);
+        reconcile();
+
+        assertThat(stateOf(order(SHOPPER, "held"), shoppers, SHOPPER)).isEqualTo(OrderStatus.State.VOIDED);
+        assertThat(shoppers.balance(SHOPPER)).as("the charge that was lost").isEqualTo(7);
     }
 
     private static OrderStatus.State stateOf(OrderId order, Replica shard, String party) {
@@ -425,8 +480,13 @@ class RecountTest {
         List<Request> restoring = lostHolds();
         restoring.forEach(shoppers::ask);
 
-        assertThat(restoring).hasSize(3);
+        assertThat(restoring)
+                .as("four of the shopper's, and three of the funder's")
+                .hasSize(7);
         assertThat(shoppers.balance(SHOPPER)).isEqualTo(-4);
+        assertThat(shoppers.balance(FUNDER))
+                .as("the funding that was not voided")
+                .isEqualTo(-7);
         assertThat(lostHolds()).isEmpty();
     }
 
@@ -502,31 +562,31 @@ class RecountTest {
     }
 
     private List<Sales> count(Recount products, OutputStream lines) throws IOException {
-        return onACut(
-                (state, recollections, folder) -> SalesCount.of(products, state, recollections, in(folder), lines));
+        return onACut((state, recollections, folder) ->
+                SalesCount.of(products, state, recollections, OrderSearch.segmentsIn(folder), lines));
     }
 
     /** As the operator's command finds them. */
     private List<Request> lostHolds() throws IOException {
-        var lines = new ByteArrayOutputStream();
-        var held = new ByteArrayOutputStream();
-        onACut((state, recollections, folder) -> {
-            Sales listed = HeldOrders.list(state, recollections, in(folder), folder);
-            Files.copy(folder.resolve(SaleLines.FILE), lines);
-            Files.copy(folder.resolve(SaleLines.HELD_FILE), held);
-            return listed;
-        });
-        Set<SaleLines.Sale> unmatched = new HashSet<>();
-        SaleLines.match(
-                chunks -> chunks.accept(ByteBuffer.wrap(lines.toByteArray())), 3, (order, _) -> unmatched.add(order));
-        List<Request> lost = new ArrayList<>();
-        for (var listed = new ByteArrayInputStream(held.toByteArray()); listed.available() > 0; ) {
-            RestoreHold hold = RestoreHold.parseDelimitedFrom(listed);
-            if (unmatched.contains(SaleLines.Sale.of(hold))) {
-                lost.add(command(Command.newBuilder().setRestoreHold(hold)));
-            }
+        return new OrderSearch(List.of(copy(shoppers), copy(merchants)), 2)
+                .repairs().stream()
+                        .flatMap(repair -> repair.restored().stream())
+                        .map(entry -> command(Command.newBuilder()
+                                .setReconcile(Reconcile.newBuilder().setRestore(entry))))
+                        .toList();
+    }
+
+    /** Gives every party what it has lost, and lets holds end again. */
+    private void reconcile() throws IOException {
+        for (Request lost : lostHolds()) {
+            boolean ofMerchant =
+                    lost.getCommand().getReconcile().getRestore().getOwner().hasMerchant();
+            assertThat((ofMerchant ? merchants : shoppers).decide(lost)).isEqualTo(Outcome.APPLIED);
         }
-        return lost;
+        assertThat(lostHolds()).isEmpty();
+        Reconcile done = Reconcile.newBuilder().setDoneThroughMs(Long.MAX_VALUE).build();
+        List.of(shoppers, merchants)
+                .forEach(shard -> shard.ask(command(Command.newBuilder().setReconcile(done))));
     }
 
     private interface Listing {
@@ -542,11 +602,6 @@ class RecountTest {
                     listing.of(first, List.of(first.recollectionOf(0), second.recollectionOf(0)), ofShoppers),
                     listing.of(second, List.of(first.recollectionOf(1), second.recollectionOf(1)), ofMerchants));
         }
-    }
-
-    private static SavedBlocks.Segments in(Path folder) {
-        return (file, offset, bytes) ->
-                Arrays.copyOfRange(Files.readAllBytes(folder.resolve(file)), (int) offset, (int) offset + bytes);
     }
 
     private Path copy(Replica shard) throws IOException {

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LostHoldsTest {
-    private final IOException failure = new IOException("store-1: no command list-held");
+class ReconciliationTest {
+    private final IOException failure = new IOException("store-1: a block is damaged");
     private final List<String> told = new ArrayList<>();
     private final Cluster cluster;
 
-    LostHoldsTest(@TempDir Path dir) throws IOException {
+    ReconciliationTest(@TempDir Path dir) throws IOException {
         Path topology = Files.writeString(
                 dir.resolve("t.yaml"),
                 "{base_port: 20000, gateway: {nodes: 1}, pricing: {nodes: 1}, ledger: {nodes: 1}, store: {nodes: 3}}");
@@ -30,18 +30,20 @@ class LostHoldsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void duringAnUpgradeAFailedSearchIsPutOffAndNeverGivenUp(boolean giveUp) throws IOException {
-        assertThat(new LostHolds(cluster, giveUp, told::add).doWithoutSearch(failure, true))
-                .isFalse();
+    void duringAnUpgradeTheSearchIsPutOffAndNeverGivenUp(boolean giveUp) {
+        assertThat(reconciliation(giveUp).awaitsUpgrade(List.of(8, 8))).isFalse();
+        assertThat(reconciliation(giveUp).awaitsUpgrade(List.of(8, 7))).isTrue();
         assertThat(told).singleElement().asString().contains("once every node is upgraded");
     }
 
     @Test
     void afterItOnlyTheOperatorGivesTheSearchUp() throws IOException {
-        assertThatThrownBy(() -> new LostHolds(cluster, false, told::add).doWithoutSearch(failure, false))
-                .isSameAs(failure);
-        assertThat(new LostHolds(cluster, true, told::add).doWithoutSearch(failure, false))
-                .isTrue();
+        assertThatThrownBy(() -> reconciliation(false).doWithoutSearch(failure)).isSameAs(failure);
+        reconciliation(true).doWithoutSearch(failure);
         assertThat(told).singleElement().asString().contains("stay held");
+    }
+
+    private Reconciliation reconciliation(boolean giveUp) {
+        return new Reconciliation(cluster, giveUp, (_, order) -> order.getShopper(), told::add);
     }
 }

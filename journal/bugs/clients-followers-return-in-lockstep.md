@@ -10,6 +10,6 @@
 
 **Test.** `follow.test.ts` runs 1,000 followers through three outages in simulated time, and `writes.test.ts` reads the headers.
 
-**Cost.** An idle follower hears nothing for up to one wait after a failure, and for two if its retry finds no budget. A busy one is back in 1 s.
+**Cost.** An idle follower hears nothing for up to one wait after a failure, and for two if its retry finds no budget. A busy one is back in 1 s. In the case above the gateway now gets 1.03x to 1.09x, and has budget for about one retry in twenty, so most of those followers wait for 48 s.
 
 **What failed.** Adding up to a quarter of jitter to the period seemed harmless. It moved the delayed followers onto the others, and gave 1.22x. The followers' own rhythm is already the best spread.

@@ -54,6 +54,19 @@ public record Exchange(
         return new Exchange(sameBody, view, store, routing, writer, openingCredit, taker);
     }
 
+    /** Another request of the same attempt. */
+    public Exchange about(dev.tallowpay.domain.Request other) {
+        byte[] body = other.toByteArray();
+        return new Exchange(
+                new Call(call.context(), call.shard(), body),
+                RequestView.of(body),
+                store,
+                routing,
+                writer,
+                openingCredit,
+                done);
+    }
+
     /** Parses the whole request, each time. Operations that are common read the {@link #view}. */
     public dev.tallowpay.domain.Request request() {
         return call.as(dev.tallowpay.domain.Request.parser());
@@ -119,6 +132,7 @@ public record Exchange(
     /** Like {@link #ask}, for what {@link #beginWrite} has begun. */
     public void send(FieldWriter write, Consumer<Span> answered) {
         write.fixed64(Write.EPOCH_FIELD_NUMBER, ThreadLocalRandom.current().nextLong() | 1);
+        view.writeWarrant(write, Write.WARRANT_FIELD_NUMBER);
         ask(view.caller(), write.end().end().finish(), answered);
     }
 

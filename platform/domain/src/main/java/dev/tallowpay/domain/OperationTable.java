@@ -118,7 +118,7 @@ final class OperationTable {
             // Only the tiers make these, so no caller may ask for them.
             case PRICED_CHECKOUT -> write(PAYMENT);
             case OFFERED_CHECKOUT, BARRED_CHECKOUT -> write(PAYMENT).since(MARKETPLACE_FORMAT);
-            case WATCH -> read(EVENT_WAIT);
+            case WATCH, CHECK_TOKENS -> read(EVENT_WAIT);
             case OPERATION_NOT_SET -> read(ACCOUNT);
         };
     }

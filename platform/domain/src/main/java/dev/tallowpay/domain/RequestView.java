@@ -23,6 +23,9 @@ public final class RequestView {
     private long operation;
     private long fingerprint;
 
+    /** 0 only if it has none, since no field's content is at the start. */
+    private long warrant;
+
     private RequestView(byte[] request) {
         this.request = request;
         for (var field = new FieldReader(Span.of(request)); field.next(); ) {
@@ -32,6 +35,7 @@ public final class RequestView {
                 case Request.KEY_FIELD_NUMBER -> key = place;
                 case Request.REQUEST_ID_FIELD_NUMBER -> requestId = place;
                 case Request.FINGERPRINT_FIELD_NUMBER -> fingerprint = place;
+                case Request.WARRANT_FIELD_NUMBER -> warrant = place;
                 default -> {
                     operationCase = requireNonNull(OperationCase.forNumber(field.number()), "unknown operation");
                     operation = place;
@@ -79,10 +83,25 @@ public final class RequestView {
 
     /** Writes all but the operation. */
     public FieldWriter writeEnvelope(FieldWriter request) {
-        return request.span(Request.CALLER_FIELD_NUMBER, caller())
+        return writeWarrant(request, Request.WARRANT_FIELD_NUMBER)
+                .span(Request.CALLER_FIELD_NUMBER, caller())
                 .span(Request.KEY_FIELD_NUMBER, key())
                 .span(Request.REQUEST_ID_FIELD_NUMBER, requestId())
                 .span(Request.FINGERPRINT_FIELD_NUMBER, fingerprint());
+    }
+
+    public boolean hasWarrant() {
+        return warrant != 0;
+    }
+
+    /** Empty if it has none. */
+    public Span warrant() {
+        return at(warrant);
+    }
+
+    /** Writes nothing if it has none. */
+    FieldWriter writeWarrant(FieldWriter out, int field) {
+        return hasWarrant() ? out.presentSpan(field, warrant()) : out;
     }
 
     /** Writes the store's {@link Key}. */

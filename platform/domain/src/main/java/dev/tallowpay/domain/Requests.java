@@ -15,6 +15,9 @@ public final class Requests {
     /** The storage format that came with offers, the feed and revocations. */
     public static final int MARKETPLACE_FORMAT = 7;
 
+    /** The storage format from which the store checks the token and the offer of each write. */
+    public static final int WARRANT_FORMAT = 8;
+
     private static final int FINGERPRINT_BYTES = 16;
 
     private Requests() {}
@@ -29,6 +32,7 @@ public final class Requests {
                 .clearKey()
                 .clearRequestId()
                 .clearFingerprint()
+                .clearWarrant()
                 .build();
         return ByteString.copyFrom(fingerprint(operation.toByteArray()).toByteArray());
     }

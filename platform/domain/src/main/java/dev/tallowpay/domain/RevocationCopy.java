@@ -4,21 +4,40 @@ import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.RevocationLists;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.RevocationList;
+import dev.tallowpay.store.api.v4.Token;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** What a gateway knows of revoked tokens. Any thread may ask; only its {@link RevocationFollower} tells it. */
+/**
+ * What a gateway knows of revoked tokens. What it calls revoked is so for good. That a token is good it can say only while it is
+ * fresh. Any thread may ask; only its {@link RevocationFollower} tells it.
+ */
 public final class RevocationCopy {
+    /** A revocation takes hold within this. */
+    public static final Duration FRESH = Duration.ofSeconds(2);
+
+    /** The note that a token has ended for its date must have come before that date looks right. */
+    private static final long SOONER_AHEAD_MS = 5_000;
+
     private static final Slots ALL = Slots.of(IntStream.range(0, Placement.SLOTS));
 
-    /** A request that waits, and is to be ended on the node's loop if its token is revoked meanwhile. */
+    /** A request that waits. */
     public final class Watch {
-        private final String subject;
-        private final long issuedAtS;
+        final String subject;
+        final long issuedAtS;
         private final Runnable onRevoked;
+
+        /** Its slot's list when its shard last found it good. */
+        @Nullable
+        RevocationList seen;
+
+        boolean asking;
 
         private Watch(String subject, long issuedAtS, Runnable onRevoked) {
             this.subject = subject;
@@ -29,20 +48,43 @@ public final class RevocationCopy {
         public void end() {
             watches.remove(this);
         }
+
+        void revoke() {
+            if (watches.remove(this)) {
+                onRevoked.run();
+            }
+        }
     }
 
-    private final AtomicReferenceArray<RevocationList> lists = new AtomicReferenceArray<>(Placement.SLOTS);
     private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+    private final AtomicReferenceArray<RevocationList> lists = new AtomicReferenceArray<>(Placement.SLOTS);
+
+    /** For each slot that is known, an instant by which its shard had no revocation that is missing here. */
+    private final AtomicLongArray wholeAt = new AtomicLongArray(Placement.SLOTS);
+
+    private final ShardClocks clocks = new ShardClocks();
 
     private volatile Slots unknown = Slots.NONE;
+    private volatile boolean storeChecks;
+    private volatile boolean heard;
 
     /** No list has a later time. */
     private volatile long latestS;
 
-    /** False until a gateway that has just started has heard from the subject's shard. */
+    /** False until a gateway that has just started has had all that the subject's shard has. */
     public boolean knows(String subject) {
         Slots lacking = unknown;
         return lacking.isEmpty() || !lacking.contains(Placement.slotOf(subject));
+    }
+
+    /** Whether the store checks the token of each write, and can be asked about any other. Until then this copy must do. */
+    public boolean storeChecks() {
+        return storeChecks;
+    }
+
+    /** Whether the gateway can vouch for nobody, and has no sign that a shard could. It then serves nobody. */
+    public boolean isDeaf() {
+        return unknown.size() == Placement.SLOTS && !(storeChecks && heard);
     }
 
     /** A token that does not say when it was issued has the time 0. */
@@ -53,24 +95,73 @@ public final class RevocationCopy {
         RevocationList list = lists.get(Placement.slotOf(subject));
         return list != null
                 && issuedAtS < RevocationLists.latestS(list)
-                && issuedAtS < RevocationLists.revokedBeforeS(list, subject);
+                && standing(list, subject, issuedAtS) == Token.Standing.REVOKED;
     }
 
+    /** Whether a token that {@link #isRevoked} has passed was good no longer ago than that. If not, only its shard can say. */
+    public boolean vouchesFor(String subject, long issuedAtS, Duration atMostAgo, long now) {
+        if (!storeChecks) {
+            return true;
+        }
+        int slot = Placement.slotOf(subject);
+        if (!isFresh(slot, atMostAgo, now)) {
+            return false;
+        }
+        RevocationList list = lists.get(slot);
+        if (list == null) {
+            return true;
+        }
+        if (RevocationLists.isAhead(issuedAtS, clocks.millis(slot, now) - SOONER_AHEAD_MS)) {
+            return list.getSpilledBeforeS() == 0 && standing(list, subject, issuedAtS) == Token.Standing.GOOD;
+        }
+        return issuedAtS >= list.getSpilledBeforeS();
+    }
+
+    /** A wait that is to be ended, on the node's loop, if its token is revoked meanwhile. */
     public Watch watch(String subject, long issuedAtS, Runnable onRevoked) {
         var watch = new Watch(subject, issuedAtS, onRevoked);
         watches.add(watch);
         return watch;
     }
 
+    public ShardClocks clocks() {
+        return clocks;
+    }
+
+    /** It is another object after each change. */
+    @Nullable
+    RevocationList listOf(String subject) {
+        return lists.get(Placement.slotOf(subject));
+    }
+
+    Iterable<Watch> watches() {
+        return watches;
+    }
+
+    boolean isFresh(int slot, Duration atMostAgo, long now) {
+        return !unknown.contains(slot) && now - wholeAt.get(slot) <= atMostAgo.toNanos();
+    }
+
     boolean isWhole() {
         return unknown.isEmpty();
+    }
+
+    void noteHeard() {
+        heard = true;
     }
 
     void doubtAll() {
         unknown = ALL;
     }
 
-    void confirm(Slots slots) {
+    /** Pricing nodes of earlier releases did not say how old their word was. */
+    void relyOnTheStore(long now) {
+        IntStream.range(0, Placement.SLOTS).forEach(slot -> wholeAt.set(slot, now - FRESH.toNanos()));
+        storeChecks = true;
+    }
+
+    void confirm(Slots slots, long asOf) {
+        slots.stream().forEach(slot -> wholeAt.set(slot, asOf));
         if (!isWhole()) {
             unknown = unknown.minus(slots);
         }
@@ -80,17 +171,12 @@ public final class RevocationCopy {
     void add(Map<Integer, RevocationList> bySlot) {
         bySlot.forEach((slot, list) -> {
             RevocationList known = lists.get(slot);
-            lists.set(slot, known == null ? list : RevocationLists.merge(known, list));
+            lists.set(slot, known == null ? list : RevocationLists.merge(known, list, RevocationLists.MOST_SUBJECTS));
             latestS = Math.max(latestS, RevocationLists.latestS(list));
         });
     }
 
-    void endRevokedWaits() {
-        for (Watch watch : watches) {
-            if (isRevoked(watch.subject, watch.issuedAtS)) {
-                watch.end();
-                watch.onRevoked.run();
-            }
-        }
+    private static Token.Standing standing(RevocationList list, String subject, long issuedAtS) {
+        return RevocationLists.standing(list, RevocationLists.NONE_SPILLED, subject, issuedAtS);
     }
 }

@@ -14,7 +14,9 @@ import dev.tallowpay.store.api.v4.Revocations;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a gateway's {@link RevocationCopy} current. One call a second asks the pricing tier how far all shards' revocations have
@@ -31,6 +33,9 @@ public final class RevocationFollower {
 
     private static final int MOST_DOUBLINGS = 2;
 
+    /** An answer that took longer, perhaps for a pause of this gateway, tells too little of a clock. */
+    private static final Duration LONGEST_CLOCK_TRIP = Duration.ofSeconds(1);
+
     /** A shard that is away for longer does not keep the gateway from serving the others. */
     private static final Duration LONGEST_START = Duration.ofSeconds(2);
 
@@ -38,10 +43,17 @@ public final class RevocationFollower {
     private static final class Cursor {
         long through;
         boolean reading;
+
+        /** Null until it has been told the slots of the shard's latest head. */
+        @Nullable
+        Slots open;
+
+        int openDigest;
     }
 
     private final Node node;
     private final RevocationCopy copy;
+    private final TokenChecks checks;
     private final Map<Integer, Cursor> cursors = new HashMap<>();
 
     private Runnable informed = () -> {};
@@ -49,11 +61,25 @@ public final class RevocationFollower {
     private boolean begun;
     private boolean asking;
     private boolean retryDue;
+    private boolean lacksSlots = true;
     private int failures;
 
     public RevocationFollower(Node gateway, RevocationCopy copy) {
         this.node = gateway;
         this.copy = copy;
+        checks = new TokenChecks(gateway, copy);
+    }
+
+    public TokenChecks checks() {
+        return checks;
+    }
+
+    /** Call once the store's format has {@link RevocationCopy#storeChecks its checks}. */
+    public void relyOnTheStore() {
+        if (!copy.storeChecks()) {
+            copy.relyOnTheStore(node.loop().nanos());
+            retrySoon();
+        }
     }
 
     /** For a gateway that starts in a cluster which may have revocations. */
@@ -94,39 +120,65 @@ public final class RevocationFollower {
         }
         asking = true;
         WantedRevocations.Builder wanted = WantedRevocations.newBuilder();
-        if (!copy.isWhole()) {
-            wanted.setBegunNanosAgo(node.loop().nanos() - begunAt);
+        long askedAt = node.loop().nanos();
+        if (lacksSlots || !copy.isWhole()) {
+            wanted.setBegunNanosAgo(askedAt - begunAt);
         }
         call(0, wanted, BUDGET.multipliedBy(1L << failures), reply -> {
             asking = false;
             if (reply instanceof Reply.Answer answer) {
                 failures = 0;
-                take(answer.as(RevocationHeads.parser()));
+                take(answer.as(RevocationHeads.parser()), askedAt);
             } else {
                 failures = Math.min(failures + 1, MOST_DOUBLINGS);
+                checks.reviewWaits();
                 retrySoon();
             }
         });
     }
 
-    private void take(RevocationHeads heads) {
+    private void take(RevocationHeads heads, long askedAt) {
+        long now = node.loop().nanos();
+        lacksSlots = false;
         for (Head head : heads.getHeadsList()) {
             Cursor cursor = cursors.computeIfAbsent(head.getShard(), _ -> new Cursor());
+            Slots open = openIn(head, cursor);
+            lacksSlots |= cursor.open == null;
+            if (head.getClockMs() != 0 && now - askedAt < LONGEST_CLOCK_TRIP.toNanos()) {
+                copy.clocks().hear(open, head.getClockMs(), now);
+            }
+            // An earlier format leaves no other way to tell a shard's callers of its doubt.
+            Slots covered = head.getDoubted() && copy.storeChecks() ? Slots.NONE : open;
+            Runnable caughtUp = () -> confirm(covered, askedAt - head.getAgeNanos());
             if (head.getLatest() == cursor.through) {
-                confirm(head);
+                caughtUp.run();
             } else if (!cursor.reading && node.roster().hasGroup(head.getShard())) {
-                read(head, cursor);
+                read(head.getShard(), cursor, caughtUp);
             }
         }
-        copy.endRevokedWaits();
-        if (heads.getPartial() || !copy.isWhole()) {
+        if (heads.getHeadsCount() > 0) {
+            copy.noteHeard();
+        }
+        checks.reviewWaits();
+        if (heads.getPartial() || lacksSlots || !copy.isWhole()) {
             retrySoon();
         }
     }
 
-    private void read(Head head, Cursor cursor) {
+    /** None if they have changed, and the head does not have them. */
+    private static Slots openIn(Head head, Cursor cursor) {
+        if (!head.getOpen().isEmpty() || (head.hasAgeNanos() && head.getOpenDigest() == 0)) {
+            cursor.open = Slots.parse(head.getOpen());
+            cursor.openDigest = head.getOpenDigest();
+        } else if (head.getOpenDigest() != cursor.openDigest) {
+            cursor.open = null;
+        }
+        return Objects.requireNonNullElse(cursor.open, Slots.NONE);
+    }
+
+    private void read(int shard, Cursor cursor, Runnable caughtUp) {
         cursor.reading = true;
-        call(head.getShard(), WantedRevocations.newBuilder().setAfter(cursor.through), PERIOD, reply -> {
+        call(shard, WantedRevocations.newBuilder().setAfter(cursor.through), PERIOD, reply -> {
             cursor.reading = false;
             if (!(reply instanceof Reply.Answer answer)) {
                 retrySoon();
@@ -137,16 +189,18 @@ public final class RevocationFollower {
             // A shard that has gone back may number its next changes below the cursor.
             cursor.through = page.getLatest() < cursor.through ? 0 : page.getThrough();
             if (cursor.through == page.getLatest()) {
-                confirm(head);
-                copy.endRevokedWaits();
+                caughtUp.run();
+                checks.reviewWaits();
             } else {
-                read(head, cursor);
+                read(shard, cursor, caughtUp);
+                // So that waits are reviewed meanwhile.
+                retrySoon();
             }
         });
     }
 
-    private void confirm(Head head) {
-        copy.confirm(Slots.parse(head.getOpen()));
+    private void confirm(Slots slots, long asOf) {
+        copy.confirm(slots, asOf);
         if (copy.isWhole()) {
             endStart();
         }

@@ -79,7 +79,7 @@ public final class GatewayRole implements Role {
                     traffic,
                     health::view,
                     placement::get,
-                    link.waitingIn(waits).readingIn(feed),
+                    link.waitingIn(waits).readingIn(feed).checkingIn(follower.checks()),
                     new Stages(loop),
                     loop.roughClock(),
                     metrics);
@@ -126,6 +126,9 @@ public final class GatewayRole implements Role {
         features.useFormat(inForce);
         if (inForce >= Features.MARKETPLACE) {
             follower.follow();
+        }
+        if (inForce >= Features.WARRANTS) {
+            follower.relyOnTheStore();
         }
     }
 
@@ -181,7 +184,7 @@ public final class GatewayRole implements Role {
                 "draining",
                 draining,
                 "fit",
-                health.view().fit());
+                health.view().fit() && !revocations.isDeaf());
     }
 
     @Override

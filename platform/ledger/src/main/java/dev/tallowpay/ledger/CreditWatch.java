@@ -1,6 +1,7 @@
 package dev.tallowpay.ledger;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.domain.Background;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.Party;
@@ -27,12 +28,14 @@ final class CreditWatch {
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
 
     private final Loop loop;
+    private final Background store;
     private final Settlement settlement;
     private final Completeness completeness;
 
-    CreditWatch(Loop loop, Settlement settlement, Completeness completeness) {
+    CreditWatch(Background store, Settlement settlement, Completeness completeness) {
         this.completeness = completeness;
-        this.loop = loop;
+        this.store = store;
+        this.loop = store.node().loop();
         this.settlement = settlement;
     }
 
@@ -72,7 +75,13 @@ final class CreditWatch {
                 .setRevokedBeforeS(credit.getRevokedBeforeS());
         exchange.readFinal(Query.newBuilder().setFindCredit(query), findings -> {
             if (Trusted.parse(Findings.parser(), findings).getCreditFound()) {
-                exchange.answer(Response.newBuilder().setCreditArrived(Nothing.getDefaultInstance()));
+                Runnable arrived =
+                        () -> exchange.answer(Response.newBuilder().setCreditArrived(Nothing.getDefaultInstance()));
+                if (credit.getEndsOffers()) {
+                    Revoking.endOffers(store, exchange, credit, arrived);
+                } else {
+                    arrived.run();
+                }
             } else if (settled) {
                 exchange.answer(Response.newBuilder().setCreditLost(true));
             } else {

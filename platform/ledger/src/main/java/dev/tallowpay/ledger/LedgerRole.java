@@ -22,6 +22,7 @@ public final class LedgerRole implements Role {
     private final History history;
     private final LostOrders lostOrders;
     private final Checkouts checkouts;
+    private final TokenStandings standings;
     private final Funds funds;
     private final Settlement settlement;
     private final CreditWatch credits;
@@ -32,12 +33,13 @@ public final class LedgerRole implements Role {
         var completeness = new Completeness(reads);
         history = new History(reads, completeness);
         lostOrders = new LostOrders(reads, routing, completeness);
+        standings = new TokenStandings(reads, routing);
         var store = new Background(node, Flow.SETTLEMENT, openingCredit);
         settlement = new Settlement(node, store, heapBytes);
         ReservationSweep.start(store, routing, settlement);
         checkouts = new Checkouts(node.loop(), settlement, new Shortages(store, routing, settlement));
         funds = new Funds(node.loop(), settlement, lostOrders);
-        credits = new CreditWatch(node.loop(), settlement, completeness);
+        credits = new CreditWatch(store, settlement, completeness);
     }
 
     /** Starts serving. {@code openingCredit} is the balance of a shopper whose account has not moved yet. */
@@ -61,7 +63,7 @@ public final class LedgerRole implements Role {
         settlement.stir();
         Request.OperationCase operation = exchange.view().operationCase();
         switch (operation) {
-            case PRICED_CHECKOUT -> checkouts.checkOut(exchange);
+            case PRICED_CHECKOUT -> UnvouchedOffers.checkOut(checkouts, standings, exchange);
             case BARRED_CHECKOUT -> Checkouts.replayOnly(exchange);
             case REFUND -> Payments.refund(exchange, lostOrders);
             case CAPTURE -> Payments.capture(exchange, lostOrders);
@@ -77,6 +79,7 @@ public final class LedgerRole implements Role {
             case LIST_ORDERS -> Orders.list(exchange);
             case LIST_EVENTS -> history.listEvents(exchange);
             case WATCH -> history.watch(exchange);
+            case CHECK_TOKENS -> standings.check(exchange);
             case LOOK_UP_KEY -> Keys.lookUp(exchange);
             case CLOSE_KEY -> Keys.close(exchange);
             default -> throw new IllegalStateException("not a ledger operation: " + operation);

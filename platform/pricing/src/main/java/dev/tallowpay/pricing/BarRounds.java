@@ -3,15 +3,12 @@ package dev.tallowpay.pricing;
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Routing;
+import dev.tallowpay.domain.SlotRound;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
-import dev.tallowpay.store.api.Placement;
-import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Bar;
 import dev.tallowpay.store.api.v4.Command;
-import dev.tallowpay.store.api.v4.Whereabouts;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +23,6 @@ import java.util.stream.Collectors;
 final class BarRounds {
     /** With the longest names they fit one request. */
     private static final int MOST_ITEMS = 400;
-
-    /** For slots that are changing shards. Doubling this, a round outlasts a handover. */
-    private static final Duration FIRST_WAIT = Duration.ofMillis(20);
-
-    private static final int MOST_WAITS = 4;
 
     private record Waiter(Bar.Item item, Consumer<Boolean> barred) {}
 
@@ -63,15 +55,9 @@ final class BarRounds {
         }
     }
 
-    /** It counts slots and not shards, since the cluster may have a shard that this node has not heard of. */
     private final class Round {
         private final List<Waiter> served = new ArrayList<>();
         private final Bar.Builder bar = Bar.newBuilder().setSeed(seeds.nextLong());
-        private Slots covered = Slots.NONE;
-        private int unanswered;
-        private int waits;
-        private boolean failed;
-        private boolean ended;
 
         Round() {
             while (!waiting.isEmpty() && served.size() < MOST_ITEMS) {
@@ -81,38 +67,7 @@ final class BarRounds {
         }
 
         void askAll() {
-            List<Integer> shards = node.roster().groups();
-            unanswered = shards.size();
-            for (int shard : shards) {
-                store.command(shard, Command.newBuilder().setBar(bar), answer -> took(shard, answer.getBarred()), _ -> {
-                    failed = true;
-                    replied();
-                });
-            }
-        }
-
-        private void took(int shard, Whereabouts whereabouts) {
-            routing.learn(whereabouts);
-            covered = covered.plus(Coverage.openOn(shard, whereabouts));
-            replied();
-        }
-
-        private void replied() {
-            unanswered--;
-            if (ended) {
-                return;
-            }
-            if (covered.size() == Placement.SLOTS) {
-                tellMerchantsShards();
-                end(true);
-            } else if (unanswered == 0 && (failed || waits == MOST_WAITS)) {
-                // Those who came since would fare no better, and they hold their callers' concurrency.
-                served.addAll(waiting);
-                waiting.clear();
-                end(false);
-            } else if (unanswered == 0) {
-                node.loop().after(FIRST_WAIT.multipliedBy(1L << waits++), this::askAll);
-            }
+            SlotRound.run(store, routing, Command.newBuilder().setBar(bar), this::end);
         }
 
         /** If this is lost, the product's next edit has it barred again. */
@@ -127,7 +82,13 @@ final class BarRounds {
         }
 
         private void end(boolean barred) {
-            ended = true;
+            if (barred) {
+                tellMerchantsShards();
+            } else {
+                // Those who came since would fare no better, and they hold their callers' concurrency.
+                served.addAll(waiting);
+                waiting.clear();
+            }
             served.forEach(waiter -> waiter.barred().accept(barred));
             next();
         }

@@ -1,7 +1,7 @@
 package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Routing;
-import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.domain.SlotRound;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Whereabouts;
 
@@ -29,14 +29,9 @@ final class Coverage {
         if (!whereabouts.equals(lastHeard)) {
             routing.learn(whereabouts);
             lastHeard = whereabouts;
-            lastOpen = openOn(shard, whereabouts);
+            lastOpen = SlotRound.openOn(shard, whereabouts);
         }
         return lastOpen;
-    }
-
-    /** By that shard's own answer. */
-    static Slots openOn(int shard, Whereabouts whereabouts) {
-        return Placement.parse(whereabouts.getPlacement()).slotsOf(shard).minus(Slots.parse(whereabouts.getFrozen()));
     }
 
     boolean includes(int slot) {

@@ -1,7 +1,9 @@
 package dev.tallowpay.pricing;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.domain.RevocationHeads;
+import dev.tallowpay.domain.SlotRound;
 import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.domain.WantedRevocations;
 import dev.tallowpay.overload.Deadline;
@@ -11,20 +13,23 @@ import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Query;
-import dev.tallowpay.store.api.v4.Revocations;
 import dev.tallowpay.store.api.v4.RevocationsQuery;
+import dev.tallowpay.store.api.v4.Whereabouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells gateways how far each shard's revocations have come. All pricing nodes pass that question on to the same one, so a
- * shard is asked a few times a second, however many gateways there are.
+ * shard is asked a few times a second, however many gateways there are. Whichever shards that one cannot speak for, each asks itself.
  */
 final class RevocationHub {
     /** A shard's word is repeated for so long. */
@@ -36,7 +41,12 @@ final class RevocationHub {
     /** The last word of one shard. */
     private static final class Head {
         @Nullable
-        Revocations said;
+        Answer said;
+
+        long heardAt;
+
+        /** Follows from what it said. */
+        ByteString open = ByteString.EMPTY;
 
         /** When the question left that it answers. */
         long asOf;
@@ -48,8 +58,17 @@ final class RevocationHub {
         }
     }
 
-    /** @param begunAt null unless the gateway wants to know which slots the heads speak for */
-    private record Question(long askedAt, @Nullable Long begunAt, Consumer<Reply> done) {
+    /**
+     * @param begunAt null unless the gateway wants to know which slots the heads speak for
+     * @param relayed by shard, what the hub has said of it
+     */
+    private record Question(
+            long askedAt, @Nullable Long begunAt, Map<Integer, RevocationHeads.Head> relayed, Consumer<Reply> done) {
+        boolean hasWordOf(int shard) {
+            RevocationHeads.Head head = relayed.get(shard);
+            return head != null && head.hasAgeNanos() && askedAt - head.getAgeNanos() - needsWordSince() >= 0;
+        }
+
         long needsWordSince() {
             long fresh = askedAt - FRESH_NANOS;
             return begunAt != null && begunAt - fresh > 0 ? begunAt : fresh;
@@ -78,7 +97,8 @@ final class RevocationHub {
             return;
         }
         long now = node.loop().nanos();
-        var question = new Question(now, wanted.hasBegunNanosAgo() ? now - wanted.getBegunNanosAgo() : null, done);
+        var question = new Question(
+                now, wanted.hasBegunNanosAgo() ? now - wanted.getBegunNanosAgo() : null, new HashMap<>(), done);
         if (wanted.getRelayed() || node.roster().tier(Tier.PRICING).size() == 1) {
             gather(question);
         } else {
@@ -95,11 +115,12 @@ final class RevocationHub {
                 .toByteArray();
         Call relayed = new Call(CallContext.of(Flow.PRICE_FEED, halfway, asked.trace()), 0, body);
         node.dependency(Tier.PRICING).call(relayed, reply -> {
-            if (reply instanceof Reply.Answer) {
-                question.done.accept(reply);
-            } else {
-                gather(question);
+            if (reply instanceof Reply.Answer answer) {
+                answer.as(RevocationHeads.parser())
+                        .getHeadsList()
+                        .forEach(head -> question.relayed.put(head.getShard(), head));
             }
+            gather(question);
         });
     }
 
@@ -108,7 +129,7 @@ final class RevocationHub {
         heads.keySet().retainAll(shards);
         for (int shard : shards) {
             Head head = heads.computeIfAbsent(shard, _ -> new Head());
-            if (!head.asking && !head.isSince(question.needsWordSince())) {
+            if (!head.asking && !head.isSince(question.needsWordSince()) && !question.hasWordOf(shard)) {
                 ask(shard, head);
             }
         }
@@ -123,12 +144,18 @@ final class RevocationHub {
     private void ask(int shard, Head head) {
         long askedAt = node.loop().nanos();
         head.asking = true;
-        store.query(
+        store.ask(
                 shard,
                 Query.newBuilder().setRevocations(RevocationsQuery.getDefaultInstance()),
-                found -> {
-                    head.said = found.getRevocations();
-                    head.asOf = askedAt;
+                answer -> {
+                    if (answer.hasFindings()) {
+                        Whereabouts whereabouts =
+                                answer.getFindings().getRevocations().getWhereabouts();
+                        head.said = answer;
+                        head.open = SlotRound.openOn(shard, whereabouts).toBytes();
+                        head.asOf = askedAt;
+                        head.heardAt = node.loop().nanos();
+                    }
                     head.asking = false;
                     tellUnlessAsking();
                 },
@@ -158,17 +185,39 @@ final class RevocationHub {
 
     private RevocationHeads headsFor(Question question) {
         RevocationHeads.Builder all = RevocationHeads.newBuilder();
+        Map<Integer, RevocationHeads.Head> told = new HashMap<>(question.relayed);
         heads.forEach((shard, head) -> {
-            all.setPartial(all.getPartial() || !head.isSince(question.needsWordSince()));
-            Revocations said = head.said;
-            if (said != null) {
-                RevocationHeads.Head.Builder told =
-                        all.addHeadsBuilder().setShard(shard).setLatest(said.getLatest());
-                if (question.begunAt != null && head.isSince(question.begunAt)) {
-                    told.setOpen(Coverage.openOn(shard, said.getWhereabouts()).toBytes());
-                }
+            boolean fresh = head.isSince(question.needsWordSince());
+            all.setPartial(all.getPartial() || !(fresh || question.hasWordOf(shard)));
+            Answer said = head.said;
+            if (said != null && (!told.containsKey(shard) || (fresh && !question.hasWordOf(shard)))) {
+                told.put(shard, describe(head, said, question).setShard(shard).build());
             }
         });
-        return all.build();
+        return all.addAllHeads(told.values()).build();
+    }
+
+    private RevocationHeads.Head.Builder describe(Head head, Answer said, Question question) {
+        RevocationHeads.Head.Builder told = RevocationHeads.Head.newBuilder()
+                .setLatest(said.getFindings().getRevocations().getLatest())
+                .setOpenDigest(digestOf(head.open))
+                .setAgeNanos(question.askedAt - head.asOf)
+                .setDoubted(said.getFromOldData());
+        if (said.getClockMs() != 0 && head.isSince(question.needsWordSince())) {
+            // The shard read its clock between the question and the answer, which a pause here may have put far apart.
+            long trip = head.heardAt - head.asOf;
+            told.setClockMs(
+                    trip > FRESH_NANOS
+                            ? 0
+                            : said.getClockMs()
+                                    + TimeUnit.NANOSECONDS.toMillis(node.loop().nanos() - head.heardAt));
+        }
+        return question.begunAt != null && head.isSince(question.begunAt) ? told.setOpen(head.open) : told;
+    }
+
+    private static int digestOf(ByteString open) {
+        var digest = new CRC32C();
+        digest.update(open.asReadOnlyByteBuffer());
+        return open.isEmpty() ? 0 : Math.max(1, (int) (digest.getValue() >>> 1));
     }
 }

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.KeyState;
 import dev.tallowpay.domain.RevocationCopy;
-import dev.tallowpay.domain.RevocationFollower;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Query;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -207,13 +205,7 @@ class RevocationTest {
 
     /** Returns when the gateway would open its port. */
     private static RevocationCopy started(World world, int pricingNode) {
-        var copy = new RevocationCopy();
-        var follower = new RevocationFollower(world.addGateway(pricingNode), copy);
-        var informed = new AtomicBoolean();
-        follower.catchUp();
-        follower.whenInformed(() -> informed.set(true));
-        world.time.runUntil(informed::get);
-        return copy;
+        return new TokenGate(world, pricingNode).copy;
     }
 
     private static void revoke(World world, String subject) {

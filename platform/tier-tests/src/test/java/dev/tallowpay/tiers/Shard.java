@@ -24,6 +24,7 @@ import dev.tallowpay.store.api.v4.Tick;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.history.LocalSegment;
+import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.RequestHeads;
 import dev.tallowpay.store.requests.TickRequest;
 import dev.tallowpay.store.state.LogEntry;
@@ -73,7 +74,8 @@ final class Shard implements AutoCloseable {
             Request request = call.as(Request.parser());
             byte[] answer = serve(request.getQuery().hasFeed() ? changed(request) : call.body());
             served.accept(call, request);
-            done.accept(new Reply.Answer(answer));
+            Reply reply = new Reply.Answer(answer);
+            done.accept(RequestHeads.asksForTheClock(call.body()) ? Answers.withClock(reply, clockMs()) : reply);
         };
         host.every(Duration.ofMillis(100), state::maintain);
         host.every(Duration.ofSeconds(1), this::tick);
@@ -82,6 +84,10 @@ final class Shard implements AutoCloseable {
                 tick();
             }
         });
+    }
+
+    long clockMs() {
+        return START_MS + time.elapsedMillis() + clockAheadMs;
     }
 
     private void tick() {
@@ -99,6 +105,10 @@ final class Shard implements AutoCloseable {
     void restart() throws IOException {
         state.close();
         state.reopen();
+    }
+
+    void retireKeysBefore(int version) {
+        state.raiseTokenFloor(version);
     }
 
     void elect() {
@@ -193,7 +203,8 @@ final class Shard implements AutoCloseable {
                         index,
                         term,
                         time.elapsedMillis(),
-                        START_MS + time.elapsedMillis() + clockAheadMs,
+                        clockMs(),
+                        0,
                         commands,
                         Objects.hash(index, term, time.nanos()),
                         LogEntry.checkoutsAmong(commands)),

@@ -292,7 +292,14 @@ final class World implements AutoCloseable {
         }
         if (tier == Tier.PRICING) {
             int node = pricingOfGateways.getOrDefault(from, call.shard() % pricing.size());
-            network.call(from, pricing.get(node).host(), call, done);
+            boolean detours = from.equals(gateway)
+                    && call.context().flow() == Flow.SETTLEMENT
+                    && !pricing.get(node).host().running();
+            network.call(
+                    from,
+                    pricing.get(detours ? (node + 1) % pricing.size() : node).host(),
+                    call,
+                    done);
             return;
         }
         List<Member> running =

@@ -38,6 +38,8 @@ final class Answers {
     /** How long a credit takes to reach the other party when all is well. */
     private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    static final String REVOKED = "the token has been revoked";
+
     private static final long NEW_VIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long OPERATOR_NANOS = 30_000_000_000L;
@@ -218,13 +220,15 @@ final class Answers {
                         Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
                         verdict.ticket());
             case TOKEN_KEY_RETIRED -> to(Problem.INVALID_TOKEN.because("the token's key has been retired"), effect);
+            case TOKEN_REVOKED -> to(Problem.INVALID_TOKEN.because(REVOKED), effect);
             case OFFER_REQUIRED -> to(Problem.OFFER_REQUIRED.because(OfferedCheckouts.NEEDS_OFFER), effect);
             case INVALID_OFFER -> to(Problem.INVALID_OFFER.because(OfferedCheckouts.NOT_GENUINE), effect);
             case ISSUERS_OUTDATED -> hinted(refused(Problem.UNAVAILABLE, effect), NEW_VIEW_NANOS, null);
             case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, effect), OPERATOR_NANOS, null);
             case PRICES_UNAVAILABLE, ARCHIVE_UNAVAILABLE ->
                 hinted(refused(Problem.UNAVAILABLE, effect), verdict.retryAfterNanos(), verdict.ticket());
-            case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
+            case OFFER_UNVOUCHED, REASON_UNSPECIFIED, UNRECOGNIZED ->
+                throw new IllegalArgumentException("unknown rejection");
         };
     }
 

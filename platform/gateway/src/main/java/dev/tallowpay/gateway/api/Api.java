@@ -89,9 +89,15 @@ public final class Api implements RequestHandler {
                 revocations,
                 quotas,
                 traffic.newSampler(random),
-                new AttemptReader(keys, features, new OfferedCheckouts(seals, features), placement, random),
+                new AttemptReader(
+                        keys,
+                        features,
+                        revocations,
+                        new OfferedCheckouts(seals, features, revocations),
+                        placement,
+                        random),
                 answers,
-                new OfferMaker(seals, answers, random),
+                new OfferMaker(seals, answers, revocations.clocks(), clock, random),
                 new Crowds(clock, random.nextLong()),
                 metrics.newTally());
         this.unread = new Unread(parts);
@@ -200,7 +206,7 @@ public final class Api implements RequestHandler {
                 exchange.end(parts.answers().readiness(!draining));
             } else if (route == Route.FIT) {
                 exchange.end(
-                        fleet().fit()
+                        fleet().fit() && !parts.revocations().isDeaf()
                                 ? parts.answers().readiness(!draining)
                                 : parts.answers().unfit());
             } else {

@@ -6,6 +6,7 @@ import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
+import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.api.OfferBodies.Draft;
@@ -17,6 +18,7 @@ import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.v4.Warrant;
 import java.util.Locale;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ final class AttemptReader {
 
     private final Hashes hashes;
     private final Features features;
+    private final RevocationCopy revocations;
     private final OfferedCheckouts offers;
     private final Supplier<Placement> placement;
     private final RandomGenerator random;
@@ -38,10 +41,12 @@ final class AttemptReader {
     AttemptReader(
             TokenKeys keys,
             Features features,
+            RevocationCopy revocations,
             OfferedCheckouts offers,
             Supplier<Placement> placement,
             RandomGenerator random) {
         this.offers = offers;
+        this.revocations = revocations;
         this.features = features;
         this.hashes = new Hashes(keys.salt());
         this.placement = placement;
@@ -57,6 +62,7 @@ final class AttemptReader {
             Inbound inbound,
             Target target,
             String subject,
+            long issuedAtS,
             @Nullable String key,
             @Nullable Draft draft,
             Head head) {
@@ -64,7 +70,7 @@ final class AttemptReader {
         Opened leavingSlotsToOthers() {
             return head.ticket() != null || head.endsDoubt()
                     ? this
-                    : new Opened(inbound, target, subject, key, draft, head.withoutPatience());
+                    : new Opened(inbound, target, subject, issuedAtS, key, draft, head.withoutPatience());
         }
     }
 
@@ -115,7 +121,7 @@ final class AttemptReader {
                 token.keyVersion(),
                 holder,
                 Began.ageNanos(AttemptHeaders.beganMillis(inbound, key), now - inbound.readyAt()));
-        return new Opened(inbound, target, subject, key, draft, head);
+        return new Opened(inbound, target, subject, token.issuedAtS(), key, draft, head);
     }
 
     private static long intention(Inbound inbound, Target target, long caller, @Nullable String key) throws BadRequest {
@@ -149,7 +155,7 @@ final class AttemptReader {
         Inbound inbound = opened.inbound();
         return new Attempt(
                 head,
-                encode(opened, asked.bytes(), sent.bytes(), requestId),
+                encode(opened, asked.bytes(), sent, requestId),
                 AttemptHeaders.trace(inbound, random),
                 tenant,
                 sent.lines(),
@@ -158,14 +164,21 @@ final class AttemptReader {
     }
 
     /** The fingerprint is of what was asked, whatever operation is sent for it. */
-    private byte[] encode(Opened opened, byte[] asked, byte[] operation, String requestId) {
+    private byte[] encode(Opened opened, byte[] asked, Payload sent, String requestId) {
         writer.span(Request.CALLER_FIELD_NUMBER, Span.of(opened.subject()))
                 .span(Request.REQUEST_ID_FIELD_NUMBER, Span.of(requestId))
-                .fields(Span.of(operation));
+                .fields(Span.of(sent.bytes()));
         String key = opened.key();
         if (key != null) {
             writer.span(Request.KEY_FIELD_NUMBER, Span.of(key))
                     .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(asked));
+        }
+        if (opened.target().route().write() && revocations.storeChecks()) {
+            writer.begin(Request.WARRANT_FIELD_NUMBER)
+                    .integer(Warrant.ISSUED_S_FIELD_NUMBER, opened.issuedAtS())
+                    .integer(Warrant.OFFER_KEY_FIELD_NUMBER, sent.offerKey())
+                    .integer(Warrant.OFFER_ISSUED_S_FIELD_NUMBER, sent.offerIssuedS())
+                    .end();
         }
         return writer.finish();
     }

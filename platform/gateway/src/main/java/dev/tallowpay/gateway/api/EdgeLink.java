@@ -1,12 +1,16 @@
 package dev.tallowpay.gateway.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.domain.FeedReaders;
+import dev.tallowpay.domain.TokenChecks;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Call;
@@ -76,6 +80,7 @@ public final class EdgeLink {
     private final LongAnswers longAnswers;
     private @Nullable EventWaits waits;
     private @Nullable FeedReaders feed;
+    private @Nullable TokenChecks checks;
 
     private EdgeLink(Edge edge, Triage triage, boolean local, Executor there, Executor back) {
         this.edge = edge;
@@ -128,6 +133,12 @@ public final class EdgeLink {
     /** Without this, the feed is read through the edge, and nobody waits for it. */
     public EdgeLink readingIn(FeedReaders place) {
         feed = place;
+        return this;
+    }
+
+    /** Needed where the store {@linkplain dev.tallowpay.domain.RevocationCopy#storeChecks checks tokens}. */
+    public EdgeLink checkingIn(TokenChecks place) {
+        checks = place;
         return this;
     }
 
@@ -188,6 +199,18 @@ public final class EdgeLink {
                         new Call(context, head.shard(), attempt.body()),
                         until,
                         reply -> end.accept(new Verdict(reply, FEED_HINT_NANOS, null)))));
+    }
+
+    /** See {@link TokenChecks#ask}. */
+    void checkToken(Valid token, boolean onlyPrices, int heldBytes, Deadline by, Consumer<TokenChecks.Finding> done) {
+        TokenChecks place = requireNonNull(checks);
+        there.execute(() -> place.ask(
+                token.subject(),
+                token.issuedAtS(),
+                onlyPrices,
+                heldBytes,
+                by,
+                finding -> back.execute(() -> done.accept(finding))));
     }
 
     void dismissed(Flow flow, long arrivedAt, Cause cause) {

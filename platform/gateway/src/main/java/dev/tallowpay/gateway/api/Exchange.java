@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.domain.Response;
 import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Verdict;
@@ -12,7 +13,10 @@ import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.Span;
 import io.netty.util.AsciiString;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on its way back: it keeps what its answer will need, words the verdict, and sends that. */
 final class Exchange implements Consumer<Verdict>, Runnable {
+    private static final String UNSAID = "the caller's shard cannot say just now whether the token is revoked";
+
     final @Nullable Route route;
     final Effect effect;
     final @Nullable AsciiString origin;
@@ -42,6 +48,9 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     @Nullable
     Valid token;
 
+    @Nullable
+    Deadline deadline;
+
     boolean stale;
     boolean tellsClock;
     private @Nullable Verdict heard;
@@ -59,8 +68,9 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     /** A long answer skips the stages, where no limit would count it. */
     @Override
     public void accept(Verdict verdict) {
-        if (LongAnswers.bytesOf(verdict) > 0) {
-            end(take(verdict));
+        if (LongAnswers.bytesOf(verdict) > 0 || needsShardsWord(verdict)) {
+            note(verdict);
+            wordOnceVouched(verdict, requireNonNull(deadline), this::end);
             return;
         }
         heard = verdict;
@@ -70,19 +80,62 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     @Override
     public void run() {
         if (worded == null) {
-            worded = take(requireNonNull(heard));
+            note(requireNonNull(heard));
+            worded = word(heard);
             parts.stages().add(Stage.ANSWER, this);
         } else {
             end(worded);
         }
     }
 
-    private Outbound take(Verdict verdict) {
+    private void note(Verdict verdict) {
         parts.edge().triage().heard(verdict);
         if (!stale) {
             parts.crowds().ended(requireNonNull(route).flow, crowd, verdict);
         }
-        return word(verdict);
+    }
+
+    /** The store checks a write's token. A read's answer is given only if its token is known to have been good just now. */
+    private boolean needsShardsWord(Verdict verdict) {
+        if (effect.writes() || !(verdict.reply() instanceof Reply.Answer(byte[] body))) {
+            return false;
+        }
+        Valid valid = requireNonNull(token);
+        return !parts.revocations()
+                        .vouchesFor(
+                                valid.subject(),
+                                valid.issuedAtS(),
+                                RevocationCopy.FRESH,
+                                parts.clock().nanos())
+                && !new FieldReader(Span.of(body)).seek(Response.REJECTION_FIELD_NUMBER);
+    }
+
+    private void wordOnceVouched(Verdict verdict, Deadline by, Consumer<Outbound> then) {
+        if (!needsShardsWord(verdict)) {
+            then.accept(word(verdict));
+            return;
+        }
+        boolean onlyPrices = requireNonNull(route).flow == Flow.QUOTE;
+        int heldBytes = LongAnswers.bytesOf(verdict)
+                + (offer == null ? 0 : offer.heapBytes() + offer.quote().length());
+        parts.edge()
+                .checkToken(
+                        requireNonNull(token),
+                        onlyPrices,
+                        heldBytes,
+                        by,
+                        finding -> then.accept(
+                                switch (finding) {
+                                    case GOOD -> word(verdict);
+                                    case REVOKED ->
+                                        parts.answers().to(Problem.INVALID_TOKEN.because(Answers.REVOKED), effect);
+                                    case UNSAID -> parts.answers().to(Problem.UNAVAILABLE.because(UNSAID), effect);
+                                }));
+    }
+
+    /** A wait may have used up its own deadline. */
+    private void wordAfterWait(Verdict verdict, Consumer<Outbound> then) {
+        wordOnceVouched(verdict, Deadline.after(RevocationCopy.FRESH, parts.clock()), then);
     }
 
     /** A write that came in time is told its own result, however late. Only a removal's has more than that. */
@@ -94,7 +147,7 @@ final class Exchange implements Consumer<Verdict>, Runnable {
         }
         return offer == null
                 ? parts.answers().to(verdict, caller, effect)
-                : parts.offers().answer(offer.draft(), verdict);
+                : parts.offers().answer(offer.draft(), requireNonNull(token), verdict);
     }
 
     /** Null if it is still good. */
@@ -131,7 +184,7 @@ final class Exchange implements Consumer<Verdict>, Runnable {
         RevocationCopy.Watch watch = watchToken(attempt);
         parts.edge().readFeed(attempt, until, verdict -> {
             watch.end();
-            endUntimed(word(verdict));
+            wordAfterWait(verdict, this::endUntimed);
         });
     }
 
@@ -145,9 +198,10 @@ final class Exchange implements Consumer<Verdict>, Runnable {
         RevocationCopy.Watch watch = watchToken(attempt);
         parts.edge().awaitEvents(attempt, first, until, last -> {
             watch.end();
-            Outbound answer = word(last);
-            parts.metrics().answered(route, answer.status(), tookNanos);
-            send(answer);
+            wordAfterWait(last, answer -> {
+                parts.metrics().answered(route, answer.status(), tookNanos);
+                send(answer);
+            });
         });
     }
 

@@ -6,6 +6,8 @@ import dev.tallowpay.domain.Requests;
 public final class Features {
     public static final int MARKETPLACE = Requests.MARKETPLACE_FORMAT;
 
+    public static final int WARRANTS = Requests.WARRANT_FORMAT;
+
     private volatile int format = Integer.MAX_VALUE;
     private volatile boolean requiresOffers;
 

@@ -1,16 +1,21 @@
 package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.domain.Limits;
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Quote;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.ShardClocks;
 import dev.tallowpay.domain.SignedOffer;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.api.OfferBodies.Draft;
 import dev.tallowpay.gateway.auth.OfferSeals;
+import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.json.JsonWriter;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.Terms;
 import java.util.UUID;
@@ -19,39 +24,50 @@ import java.util.random.RandomGenerator;
 
 /** Makes an offer of a draft and its quote. The inner tiers see only that quote, and nothing is stored. */
 final class OfferMaker {
+    /** What is known of a shard's clock is behind by less. */
+    private static final long CLOCK_LAG_S = 5;
+
     private final OfferSeals seals;
+    private final ShardClocks clocks;
+    private final Clock steady;
     private final Answers answers;
     private final RandomGenerator random;
     private final JsonWriter json = new JsonWriter();
     private final Timestamps timestamps = new Timestamps();
 
-    OfferMaker(OfferSeals seals, Answers answers, RandomGenerator random) {
+    OfferMaker(OfferSeals seals, Answers answers, ShardClocks clocks, Clock steady, RandomGenerator random) {
         this.seals = seals;
+        this.clocks = clocks;
+        this.steady = steady;
         this.answers = answers;
         this.random = random;
     }
 
-    Outbound answer(Draft draft, Verdict quoted) {
+    Outbound answer(Draft draft, Valid operator, Verdict quoted) {
         Response response = quoted.reply() instanceof Reply.Answer answer
                 ? answer.as(Response.parser())
                 : Response.getDefaultInstance();
         try {
             return response.hasQuote()
-                    ? new Outbound(200, Answers.JSON, make(draft, response.getQuote()))
+                    ? new Outbound(200, Answers.JSON, make(draft, operator, response.getQuote()))
                     : answers.to(quoted, "", Effect.READ);
         } catch (BadRequest bad) {
             return answers.to(bad, Effect.READ);
         }
     }
 
-    private byte[] make(Draft draft, Quote quote) throws BadRequest {
+    private byte[] make(Draft draft, Valid operator, Quote quote) throws BadRequest {
         Terms asked = draft.offer().getTerms();
         Terms terms = asked.toBuilder()
                 .setTotal(total(asked, quote.getTotal()))
-                .setExpiresMs(System.currentTimeMillis() + TimeUnit.SECONDS.toMillis(draft.seconds()))
+                .setExpiresMs(clockOf(Party.SHOPPER.subject(draft.offer().getShopper()))
+                        + TimeUnit.SECONDS.toMillis(draft.seconds()))
                 .build();
-        SignedOffer offer =
-                draft.offer().toBuilder().setId(newId()).setTerms(terms).build();
+        SignedOffer offer = draft.offer().toBuilder()
+                .setId(newId())
+                .setTerms(terms)
+                .setIssuedS((int) issuedS(operator))
+                .build();
         json.begin()
                 .member("id", offer.getId())
                 .member("offer", seals.seal(offer.toByteArray()))
@@ -59,6 +75,17 @@ final class OfferMaker {
                 .member("expires", timestamps.format(terms.getExpiresMs()));
         Pages.items(json, quote.getLinesList());
         return json.finish();
+    }
+
+    /** An offer's end is dated by the clock that will judge it. */
+    private long clockOf(String subject) {
+        return clocks.millis(Placement.slotOf(subject), steady.nanos());
+    }
+
+    /** A token that is in use has been issued, whatever it says. So any later revocation ends the offer. */
+    private long issuedS(Valid operator) {
+        long nowS = TimeUnit.MILLISECONDS.toSeconds(clockOf(operator.subject()));
+        return operator.issuedAtS() > nowS + CLOCK_LAG_S ? nowS : operator.issuedAtS();
     }
 
     private static long total(Terms terms, long lines) throws BadRequest {

@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.domain.SignedOffer;
 import dev.tallowpay.gateway.auth.OfferSeals;
 import dev.tallowpay.gateway.auth.OfferSeals.Unsealed;
@@ -23,15 +24,18 @@ import dev.tallowpay.store.api.v4.Terms;
  */
 final class OfferedCheckouts {
     static final String NEEDS_OFFER = "this shop takes only checkouts with an offer";
-    static final String NOT_GENUINE = "the offer was altered, or its key has been retired; ask the shop for a new one";
+    static final String NOT_GENUINE =
+            "the offer was altered, or its key has been retired or its operator revoked; ask the shop for a new one";
 
     private final OfferSeals seals;
     private final Features features;
+    private final RevocationCopy revocations;
     private final FieldWriter writer = new FieldWriter();
 
-    OfferedCheckouts(OfferSeals seals, Features features) {
+    OfferedCheckouts(OfferSeals seals, Features features, RevocationCopy revocations) {
         this.seals = seals;
         this.features = features;
+        this.revocations = revocations;
     }
 
     /** Whether the checkout cannot be sent on as it is. */
@@ -52,13 +56,24 @@ final class OfferedCheckouts {
             throw Problem.INVALID_OFFER.because(NOT_GENUINE);
         }
         String shopper = Party.SHOPPER.id(subject);
-        return unsealed.genuine()
-                ? underTermsOf(Span.of(unsealed.content()), asked, shopper, key)
+        return unsealed.genuine() && !isOfARevokedToken(Span.of(unsealed.content()))
+                ? underTermsOf(unsealed, asked, shopper, key)
                 : replayOf(unsealed.content(), shopper, key);
     }
 
+    /** Until the store checks it too, gateways of an earlier release may make offers that do not date their tokens. */
+    private boolean isOfARevokedToken(Span offer) {
+        Span terms = FieldReader.spanOf(offer, SignedOffer.TERMS_FIELD_NUMBER);
+        return revocations.storeChecks()
+                && revocations.isRevoked(
+                        Party.OPERATOR.subject(FieldReader.spanOf(terms, Terms.OPERATOR_FIELD_NUMBER)
+                                .text()),
+                        FieldReader.integerOf(offer, SignedOffer.ISSUED_S_FIELD_NUMBER));
+    }
+
     /** A gateway has written and checked this {@link SignedOffer}, so its parts are passed on where they lie. */
-    private Payload underTermsOf(Span offer, Checkout asked, String shopper, String key) throws BadRequest {
+    private Payload underTermsOf(Unsealed unsealed, Checkout asked, String shopper, String key) throws BadRequest {
+        Span offer = Span.of(unsealed.content());
         if (!FieldReader.spanOf(offer, SignedOffer.SHOPPER_FIELD_NUMBER).hasBytesOf(Span.of(shopper))) {
             throw Problem.INVALID_OFFER.because("the offer is another shopper's");
         }
@@ -81,10 +96,12 @@ final class OfferedCheckouts {
         return new Payload(
                 writer.end().finish(),
                 FieldReader.spanOf(basket, Basket.MERCHANT_FIELD_NUMBER).text(),
-                lines);
+                lines,
+                unsealed.keyVersion(),
+                FieldReader.integerOf(offer, SignedOffer.ISSUED_S_FIELD_NUMBER));
     }
 
-    /** Its key may have been retired. Only the very text that paid has the key's fingerprint, so a false one gains nothing. */
+    /** It may have ended since it paid. Only the very text that paid has the key's fingerprint, so a false one gains nothing. */
     private static Payload replayOf(byte[] unproven, String shopper, String key) throws BadRequest {
         SignedOffer offer;
         try {

@@ -9,11 +9,13 @@ import dev.tallowpay.domain.Request;
  * @param bytes a serialised {@link Request} that has nothing but its operation
  * @param merchant empty if it concerns none
  * @param lines of a basket, or the entries of a page
+ * @param offerKey the version of the key that signed its offer; 0 without one
+ * @param offerIssuedS of the token that made that offer
  */
 @SuppressWarnings("ArrayRecordComponent") // Handed on, and never compared.
-record Payload(byte[] bytes, String merchant, int lines) {
+record Payload(byte[] bytes, String merchant, int lines, int offerKey, long offerIssuedS) {
     static Payload of(Request request) {
         Operation operation = Operation.of(request.getOperationCase());
-        return new Payload(request.toByteArray(), operation.merchantOf(request), operation.linesOf(request));
+        return new Payload(request.toByteArray(), operation.merchantOf(request), operation.linesOf(request), 0, 0);
     }
 }

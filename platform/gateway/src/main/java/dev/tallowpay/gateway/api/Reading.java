@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.api.Stages.Stage;
@@ -18,6 +19,7 @@ import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.store.api.RevocationLists;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,14 +98,13 @@ final class Reading implements Consumer<Check>, Runnable {
 
     private void proceed(Check token) throws BadRequest {
         switch (token) {
+            case Valid valid when isRevoked(valid) -> throw Problem.INVALID_TOKEN.because(Answers.REVOKED);
             case Valid valid
-            when parts.revocations().isRevoked(valid.subject(), valid.issuedAtS()) ->
-                throw Problem.INVALID_TOKEN.because("the token has been revoked");
-            case Valid valid
-            when !parts.revocations().knows(valid.subject()) ->
+            when !parts.revocations().storeChecks() && !parts.revocations().knows(valid.subject()) ->
                 proceed(new Undecided(Cause.UNAVAILABLE, UNHEARD, 0, valid.subject()));
             case Valid valid -> {
                 exchange.token = valid;
+                exchange.deadline = deadline;
                 long now = parts.clock().nanos();
                 opened = parts.attempts().open(request, target, valid, deadline, number, now);
                 exchange.sample =
@@ -128,6 +129,13 @@ final class Reading implements Consumer<Check>, Runnable {
                                 hint -> exchange.end(
                                         parts.answers().to(undecided, hint, exchange.effect, parts.random())));
         }
+    }
+
+    /** A token that is dated ahead is left to the store, if that can keep it revoked. */
+    private boolean isRevoked(Valid token) {
+        RevocationCopy copy = parts.revocations();
+        boolean undated = !copy.storeChecks() && RevocationLists.isAhead(token.issuedAtS(), System.currentTimeMillis());
+        return copy.isRevoked(token.subject(), undated ? 0 : token.issuedAtS());
     }
 
     /** Null if it is no attempt, or the edge has refused it by its head. */

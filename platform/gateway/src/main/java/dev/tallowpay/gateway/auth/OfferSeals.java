@@ -29,10 +29,14 @@ public final class OfferSeals {
     /**
      * An offer's content.
      *
-     * @param genuine false if it was altered or made up, or if its key has been retired
+     * @param keyVersion of the token key that signed it; 0 if it was altered or made up, or if that key has been retired
      */
     @SuppressWarnings("ArrayRecordComponent") // Handed on, and never compared.
-    public record Unsealed(byte[] content, boolean genuine) {}
+    public record Unsealed(byte[] content, int keyVersion) {
+        public boolean genuine() {
+            return keyVersion != 0;
+        }
+    }
 
     public OfferSeals(TokenKeys keys) {
         accepted = keys.accepted();
@@ -53,22 +57,24 @@ public final class OfferSeals {
             return null;
         }
         try {
-            return new Unsealed(Base64.getUrlDecoder().decode(Arrays.copyOf(text, dot)), isSigned(text, dot));
+            return new Unsealed(Base64.getUrlDecoder().decode(Arrays.copyOf(text, dot)), signerOf(text, dot));
         } catch (IllegalArgumentException _) {
             return null;
         }
     }
 
     /** Both parts count as they are spelled, which leaves an offer only one spelling. */
-    private boolean isSigned(byte[] text, int dot) {
+    private int signerOf(byte[] text, int dot) {
         byte[] signature = Arrays.copyOfRange(text, dot + 1, text.length);
-        for (Mac signer : signers()) {
+        List<Mac> current = signers();
+        for (int at = 0; at < current.size(); at++) {
+            Mac signer = current.get(at);
             signer.update(text, 0, dot);
             if (MessageDigest.isEqual(ENCODER.encode(signer.doFinal()), signature)) {
-                return true;
+                return keys.get(at).version();
             }
         }
-        return false;
+        return 0;
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.

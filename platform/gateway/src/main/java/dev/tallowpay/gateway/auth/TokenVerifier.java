@@ -9,6 +9,7 @@ import dev.tallowpay.gateway.json.JsonCursor.Kind;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.store.api.RevocationLists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -32,15 +33,13 @@ public final class TokenVerifier {
      */
     public record Valid(String subject, int keyVersion, long expiresAtMillis, long issuedAtS, boolean readOnly)
             implements Check {
-        private static final long MOST_SKEW_S = 60;
-
         public Valid(String subject, int keyVersion, long expiresAtMillis) {
             this(subject, keyVersion, expiresAtMillis, 0, false);
         }
 
-        /** An iat in the future, such as one in milliseconds, would outlast every revocation. It counts as none. */
-        public static long issuedAtS(double iat, double nowSeconds) {
-            return iat > 0 && iat <= nowSeconds + MOST_SKEW_S ? (long) iat : 0;
+        /** Whether it lies in the future is for the store's clock to say. */
+        public static long issuedAtS(double iat) {
+            return Math.clamp((long) iat, 0, RevocationLists.LATEST_ISSUE_S);
         }
     }
 
@@ -210,7 +209,7 @@ public final class TokenVerifier {
                         subject,
                         keyVersion,
                         (long) Math.ceil(expiry * 1000),
-                        Valid.issuedAtS(issuedAt, nowSeconds),
+                        Valid.issuedAtS(issuedAt),
                         scopes == Scopes.READ_ONLY)
                 : new Invalid("the token is not valid yet");
     }

@@ -64,8 +64,7 @@ record ProviderToken(
                 throw new Rejected("the token is not valid yet");
             }
             String subject = Party.valueOf(issuer.role().name()).subject(AccountIds.of(issuer.accountNamespace(), sub));
-            long issuedAtS =
-                    json.get("iat") instanceof Number iat ? Valid.issuedAtS(iat.doubleValue(), nowMillis / 1000.0) : 0;
+            long issuedAtS = json.get("iat") instanceof Number iat ? Valid.issuedAtS(iat.doubleValue()) : 0;
             return new ProviderToken(
                     jwt, issuer, subject, SECONDS.toMillis(exp.longValue()), issuedAtS, isReadOnly(json));
         } catch (ParseException | RuntimeException malformed) {

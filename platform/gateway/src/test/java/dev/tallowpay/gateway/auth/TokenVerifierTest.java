@@ -104,7 +104,8 @@ class TokenVerifierTest {
     @CsvSource(delimiter = '|', textBlock = """
             "iat":999.9           | 999  | false
             "iat":1005            | 1005 | false
-            "iat":1000000         | 0    | false
+            "iat":1000000         | 1000000 | false
+            "iat":1e12            | 4294967295 | false
             "iat":-1              | 0    | false
             "iat":"999"           | 0    | false
             "scope":"read"        | 0    | true

@@ -28,17 +28,19 @@ public final class Checkouts {
     private final Recall recall;
     private final Keys keys;
     private final Payments payments;
+    private final Warrants warrants;
     private final Step step;
     private final FieldWriter writer = new FieldWriter();
 
-    public Checkouts(Holdings holdings, Rows rows, Recall recall, Keys keys, Payments payments, Step step) {
+    public Checkouts(Holdings holdings, Rows rows, Recall recall, Keys keys, Payments payments, Warrants warrants) {
         this.holdings = holdings;
         this.rows = rows;
         recent = payments.postings().recent();
         this.recall = recall;
         this.keys = keys;
         this.payments = payments;
-        this.step = step;
+        this.warrants = warrants;
+        step = warrants.step();
     }
 
     /** Brings what these checkouts will read into the processor's cache. */
@@ -63,12 +65,17 @@ public final class Checkouts {
     }
 
     /**
-     * Returns false, with nothing changed, unless the key is new and the money is moved. The shopper must be open here.
+     * Returns false, with nothing changed that {@link Writes} would not change, unless the key is new and the money is moved. The shopper must be open here.
      *
      * @param place its own, among those that were last prefetched
      */
     boolean tryToMake(FlatCheckout checkout, int place) {
         byte[] shopper = checkout.shopper();
+        if (warrants.endsToken(shopper, checkout.warrant())
+                || warrants.objectionToOffer(checkout.terms().operator(), checkout.warrant()) != null
+                || (checkout.terms().card() && step.aheadMs() > 0)) {
+            return false;
+        }
         boolean searched = keys.past().isSearched(shopper, checkout.searchedBefore());
         if (!searched || recent.mayHaveKey(keyHashes[place]) || rows.mayExist(rowHashes[place])) {
             Recalled sealed =

@@ -38,6 +38,7 @@ public record CommandFetches(
         Holdings holdings,
         ExpiringKeys keys,
         OpenHolds holds,
+        RevokedTokens revoked,
         Upkeep upkeep,
         Moves moves) {
     /** The places in the list of those for which {@link #of} may give any. Their misses of the cache overlap. */
@@ -60,7 +61,12 @@ public record CommandFetches(
         BitSet any = new BitSet(count);
         for (int i = 0; i < count; i++) {
             FlatCheckout checkout = checkouts.get(i);
-            if (used[i] || cold[i] || cold[count + i] || checkout.reservation() != 0 || checkout.clearsCart()) {
+            if (used[i]
+                    || cold[i]
+                    || cold[count + i]
+                    || checkout.reservation() != 0
+                    || checkout.clearsCart()
+                    || revoked.spilledRowOf(checkout.shopper()) != null) {
                 any.set(i);
             }
         }
@@ -129,7 +135,7 @@ public record CommandFetches(
                 byte[] row = OpenHolds.rowOf(owner, requireNonNull(Recall.orderOf(write)));
                 fetches.add(new Fetch(Fetch.Kind.RECORD, () -> holds.fetch(row)));
             }
-            case REVOKE -> row(RevokedTokens.rowOf(Names.slotOf(write.getRevoke())), fetches);
+            case REVOKE -> revocation(Parties.keyOf(write.getRevoke()), fetches);
             case CHANGE_STOCK -> edit(owner, write.getChangeStock().getSku(), fetches);
             case CHANGE_PRICE -> edit(owner, write.getChangePrice().getSku(), fetches);
             case PUT_PRODUCT -> edit(owner, write.getPutProduct().getSku(), fetches);
@@ -181,7 +187,16 @@ public record CommandFetches(
         row(StorageKeys.row(merchant, RowKind.MERCHANT), fetches);
     }
 
+    private void revocation(byte[] owner, List<Fetch> fetches) {
+        byte[] spilled = revoked.spilledRowOf(owner);
+        if (spilled != null) {
+            row(spilled, fetches);
+        }
+    }
+
+    /** What every write reads. */
     private void key(byte[] owner, byte[] serial, List<Fetch> fetches) {
+        revocation(owner, fetches);
         if (rows.mayExist(ExpiringKeys.rowOf(owner, serial))) {
             fetches.add(new Fetch(Fetch.Kind.RECORD, () -> keys.fetch(owner, serial)));
         }

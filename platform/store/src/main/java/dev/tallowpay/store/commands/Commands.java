@@ -46,7 +46,7 @@ public final class Commands {
         this.parts = parts;
         step = parts.step;
         holdings = parts.holdings;
-        bindings = new Bindings(parts.bars, parts.fences, parts.reprieves, step);
+        bindings = new Bindings(parts.bars, parts.fences, parts.reprieves, parts.warrants, step);
     }
 
     /** Of the last entry. */
@@ -144,6 +144,18 @@ public final class Commands {
                 parts.bars.raise(RequestChecks.check(command.getBar(), step.timeMs()));
                 changing();
                 answer.setBarred(holdings.describe());
+            }
+            case END_OFFERS -> {
+                parts.warrants.endOffers(command.getEndOffers());
+                changing();
+                answer.setBarred(holdings.describe());
+            }
+            case END_TOKEN -> {
+                byte[] subject =
+                        holdings.requireOpen(Parties.keyOf(command.getEndToken().getSubject()));
+                changing();
+                parts.revoked.endToken(
+                        subject, Integer.toUnsignedLong(command.getEndToken().getIssuedS()));
             }
             case BARRED -> parts.restrictions.forget(RequestChecks.check(command.getBarred(), step.timeMs()));
             case REPRIEVE -> parts.reprieves.grant(command.getReprieve());

@@ -81,6 +81,8 @@ public record MovedRows(
             fees.remove(key);
         } else if (Losses.isRow(key)) {
             losses.put(StorageKeys.slot(key), LossRecord.getDefaultInstance());
+        } else if (RevokedTokens.isRow(key)) {
+            revoked.delete(key);
         } else {
             rows.delete(key);
         }

@@ -115,9 +115,11 @@ public record Notices(
         if (obstacle != null) {
             return Answers.rejected(obstacle);
         }
-        long beforeS = TimeUnit.MILLISECONDS.toSeconds(step.timeMs()) + 1;
+        long beforeS = TimeUnit.MILLISECONDS.toSeconds(step.clockMs()) + 1;
         send(FlatNotice.revoking(subject, beforeS));
-        return Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS));
+        return Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS)).toBuilder()
+                .setClockMs(step.format() >= KnownCommands.WARRANT_FORMAT ? step.clockMs() : 0)
+                .build();
     }
 
     /** Why no payment can go to this owner now; null if it can. */

@@ -64,6 +64,7 @@ public final class Parts {
     final Notices notices;
     final Fences fences;
     final Bars bars;
+    final Warrants warrants;
     final Reprieves reprieves;
     final Writes writes;
     final RestoredEntries restored;
@@ -98,6 +99,7 @@ public final class Parts {
         restrictions = new Restrictions(rows, shelves, holdings, step);
         bars = new Bars(table, record);
         revoked = new RevokedTokens(rows, table, record);
+        warrants = new Warrants(revoked, record, step);
         reprieves = new Reprieves(rows, holdings, record);
         losses = new Losses(rows, table, holdings, step);
         openHolds = new OpenHolds(rows, table, holdings, record, reprieves, losses);
@@ -109,9 +111,9 @@ public final class Parts {
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(openHolds, shelves, notices, step);
         inbox = new Inbox(holdings, record, notices, links, outbox);
-        writes = new Writes(keys, recent, payments, holds, shelves, links, losses);
+        writes = new Writes(keys, recent, payments, holds, shelves, links, losses, warrants);
         restored = new RestoredEntries(keys, holds, recounts);
-        checkouts = new Checkouts(holdings, rows, recall, keys, payments, step);
+        checkouts = new Checkouts(holdings, rows, recall, keys, payments, warrants);
 
         MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, revoked, fees, losses);
         Unloading unloading = new Unloading(holdings, table, moved, history, recent);
@@ -126,7 +128,7 @@ public final class Parts {
                     published.voidCopies();
                 });
         upkeep = new Upkeep(holds, reservations, new FeeSweep(fees, notices, rows), keys.expiring(), unloading, step);
-        fetches = new CommandFetches(rows, accounts, holdings, keys.expiring(), openHolds, upkeep, moves);
+        fetches = new CommandFetches(rows, accounts, holdings, keys.expiring(), openHolds, revoked, upkeep, moves);
     }
 
     /** Part of an old copy of slots, whose limited products are therefore in doubt. */

@@ -17,6 +17,7 @@ import dev.tallowpay.store.api.v4.Payout;
 import dev.tallowpay.store.api.v4.Refer;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
+import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.SealedOrder;
@@ -32,7 +33,7 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
 
     Answer checkout(Party shopper, Checkout checkout, Entry.Builder entry) {
         if (checkout.hasTerms()) {
-            entry.setTerms(checkout.getTerms());
+            entry.setTerms(asStored(checkout.getTerms()));
         }
         entry.setCounterparty(Names.merchant(checkout.getMerchant()))
                 .setChange(checkout.getTerms().getCard() ? 0 : -RequestChecks.totalOf(checkout))
@@ -48,9 +49,20 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
         return answer;
     }
 
+    /** An unfunded order expires by the time of its merchant's group, as every hold does. So its end is put in that time. */
+    private Terms asStored(Terms terms) {
+        long aheadMs = postings.step().aheadMs();
+        return terms.getCard()
+                ? terms.toBuilder()
+                        .setExpiresMs(RequestChecks.checkTime(terms.getExpiresMs() + aheadMs))
+                        .build()
+                : terms;
+    }
+
     /** Nothing has changed unless the answer is that it was applied. */
     Answer checkout(Owner shopper, Movement sale, boolean clearsCart) {
-        if (sale.terms().expiresMs() <= postings.step().timeMs()) {
+        Step step = postings.step();
+        if (sale.terms().expiresMs() - (sale.terms().card() ? step.aheadMs() : 0) <= step.clockMs()) {
             return Answers.declined(Decline.Reason.OFFER_EXPIRED);
         }
         if (fences.stops(shopper.key(), requireNonNull(sale.to()).key(), sale.reservation())) {

@@ -2,12 +2,15 @@ package dev.tallowpay.store.commands;
 
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.RevocationLists;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.v4.FenceRecord;
 import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.RevocationList;
 import dev.tallowpay.store.api.v4.Revocations;
-import dev.tallowpay.store.cold.Fetch;
-import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.api.v4.Token;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.rows.Rows;
+import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
@@ -15,12 +18,18 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A list of revocations for each slot that has had one, and the order of their changes, which gateways follow. */
+/**
+ * A list of revocations for each slot that has had one, and the order of their changes, which gateways follow. What a list
+ * spills has a row of its own. Every write is checked against the lists, so they are all in memory.
+ */
 public final class RevokedTokens {
-    /** Full ones fit a page. */
-    private static final int LISTS_PER_PAGE = 64;
+    /** A gateway catches up only with a page that has all that changed in its round trip. */
+    private static final int PAGE_BYTES = 2 * StoreLimits.PAGE_BYTES;
 
     /** Numbers follow the time, so a group that has lost history gives out none again. */
     private static final int NUMBERS_PER_MS = 1024;
@@ -32,6 +41,9 @@ public final class RevokedTokens {
     /** By slot, the number of its list's last change. */
     private final long[] changes = new long[Placement.SLOTS];
 
+    /** By slot, what its row holds. Any thread may read it. */
+    private final AtomicReferenceArray<RevocationList> lists = new AtomicReferenceArray<>(Placement.SLOTS);
+
     RevokedTokens(Rows rows, Table table, GroupRecord.Builder group) {
         this.rows = rows;
         this.table = table;
@@ -42,14 +54,20 @@ public final class RevokedTokens {
                         ByteBuffer.wrap(number).getLong();
                 return true;
             });
+            changedSlots(0).forEach(slot -> keep(slot, table.get(rowOf(slot))));
         }
     }
 
     /** It is a fence with no owner. A kind of its own would change the steps in which earlier formats discard a slot. */
-    static byte[] rowOf(int slot) {
+    private static byte[] rowOf(int slot) {
         byte[] key = Arrays.copyOf(StorageKeys.bucketOf(slot, RowKind.FENCE), StorageKeys.SUBJECT_AT + 1);
         key[StorageKeys.SUBJECT_AT] = 'r';
         return key;
+    }
+
+    /** A {@link FenceRecord} through the entry's time. */
+    private static byte[] spilledRowOf(int slot, long hash) {
+        return StorageKeys.chunk(rowOf(slot), hash);
     }
 
     static boolean isRow(byte[] key) {
@@ -57,9 +75,39 @@ public final class RevokedTokens {
     }
 
     void revoke(byte[] owner, long beforeS) {
-        int slot = StorageKeys.slot(owner);
-        RevocationList added = RevocationLists.of(StorageKeys.subject(owner).text(), beforeS);
-        put(rowOf(slot), RevocationLists.merge(listOf(slot), added).toByteArray());
+        add(StorageKeys.slot(owner), RevocationLists.of(subjectOf(owner), beforeS));
+    }
+
+    /** No clock ever reaches the latest time, so such a token needs no entry. */
+    void endToken(byte[] owner, long issuedS) {
+        if (issuedS < RevocationLists.LATEST_ISSUE_S) {
+            add(StorageKeys.slot(owner), RevocationLists.ofToken(subjectOf(owner), issuedS));
+        }
+    }
+
+    private void add(int slot, RevocationList added) {
+        RevocationList list;
+        if (group.getFormat() >= KnownCommands.WARRANT_FORMAT) {
+            list = RevocationLists.merge(
+                    listOf(slot), added, RevocationLists.MOST_SUBJECTS, (hash, timeS) -> spill(slot, hash, timeS));
+        } else {
+            // What found no room held for the whole slot.
+            list = RevocationLists.merge(listOf(slot), added, RevocationLists.MOST_SUBJECTS);
+            list = list.toBuilder()
+                    .setAllBeforeS(Math.max(list.getAllBeforeS(), list.getSpilledBeforeS()))
+                    .clearSpilledBeforeS()
+                    .build();
+        }
+        put(rowOf(slot), list.toByteArray());
+    }
+
+    private void spill(int slot, long hash, long timeS) {
+        FenceRecord.Builder spilled = FenceRecord.newBuilder().setThrough(Math.max(timeS, spilledTimeS(slot, hash)));
+        rows.put(spilledRowOf(slot, hash), spilled.build().toByteArray());
+    }
+
+    private long spilledTimeS(int slot, long hash) {
+        return rows.get(FenceRecord.parser(), spilledRowOf(slot, hash)).getThrough();
     }
 
     void put(byte[] row, byte[] list) {
@@ -70,11 +118,41 @@ public final class RevokedTokens {
                 StorageKeys.chunk(StorageKeys.REVOCATIONS, slot),
                 ByteBuffer.allocate(Long.BYTES).putLong(changes[slot]).array());
         rows.put(row, list);
+        keep(slot, list);
+    }
+
+    void delete(byte[] row) {
+        rows.delete(row);
+        keep(StorageKeys.slot(row), null);
+    }
+
+    private void keep(int slot, byte @Nullable [] list) {
+        lists.set(slot, list == null ? null : Records.parse(RevocationList.parser(), list));
     }
 
     public boolean has(byte[] owner, long beforeS) {
-        RevocationList list = listOf(StorageKeys.slot(owner));
-        return RevocationLists.revokedBeforeS(list, StorageKeys.subject(owner).text()) >= beforeS;
+        int slot = StorageKeys.slot(owner);
+        return RevocationLists.revokedBeforeS(listOf(slot), hash -> spilledTimeS(slot, hash), subjectOf(owner))
+                >= beforeS;
+    }
+
+    /** Whether no revocation can concern the token, which most often takes no more than a comparison. */
+    boolean isClearOf(byte[] owner, long issuedS, long clockMs) {
+        RevocationList list = lists.get(StorageKeys.slot(owner));
+        return list == null || (issuedS >= RevocationLists.latestS(list) && !RevocationLists.isAhead(issuedS, clockMs));
+    }
+
+    public Token.Standing standing(byte[] owner, long issuedS) {
+        int slot = StorageKeys.slot(owner);
+        return RevocationLists.standing(listOf(slot), hash -> spilledTimeS(slot, hash), subjectOf(owner), issuedS);
+    }
+
+    /** For any thread: the row that the owner's revocation may have. Null if its slot has spilled none. */
+    byte @Nullable [] spilledRowOf(byte[] owner) {
+        int slot = StorageKeys.slot(owner);
+        return listOf(slot).getSpilledBeforeS() == 0
+                ? null
+                : spilledRowOf(slot, RevocationLists.hashOf(subjectOf(owner)));
     }
 
     public long latest() {
@@ -83,25 +161,31 @@ public final class RevokedTokens {
 
     /** It has the lists of slots that are coming or going too, since even an old list is true. */
     public Revocations.Builder changedAfter(long number) {
-        List<Integer> slots = IntStream.range(0, changes.length)
-                .filter(slot -> changes[slot] > number)
-                .boxed()
-                .sorted(Comparator.comparingLong(slot -> changes[slot]))
-                .limit(LISTS_PER_PAGE)
-                .toList();
-        Revocations.Builder page = Revocations.newBuilder()
-                .setLatest(latest())
-                .setThrough(slots.isEmpty() ? latest() : changes[slots.getLast()]);
-        try {
-            slots.forEach(slot -> page.putLists(slot, listOf(slot)));
-        } catch (NotInMemory _) {
-            throw new NotInMemory(List.of(
-                    new Fetch(Fetch.Kind.RECORD, () -> slots.forEach(slot -> rows.fetch(rowOf(slot))))));
+        Revocations.Builder page = Revocations.newBuilder().setLatest(latest()).setThrough(latest());
+        int bytes = 0;
+        for (int slot : changedSlots(number)) {
+            page.putLists(slot, listOf(slot)).setThrough(changes[slot]);
+            bytes += listOf(slot).getSerializedSize();
+            if (bytes >= PAGE_BYTES) {
+                break;
+            }
         }
         return page;
     }
 
+    private List<Integer> changedSlots(long afterNumber) {
+        return IntStream.range(0, changes.length)
+                .filter(slot -> changes[slot] > afterNumber)
+                .boxed()
+                .sorted(Comparator.comparingLong(slot -> changes[slot]))
+                .toList();
+    }
+
     private RevocationList listOf(int slot) {
-        return rows.get(RevocationList.parser(), rowOf(slot));
+        return Objects.requireNonNullElse(lists.get(slot), RevocationList.getDefaultInstance());
+    }
+
+    private static String subjectOf(byte[] owner) {
+        return StorageKeys.subject(owner).text();
     }
 }

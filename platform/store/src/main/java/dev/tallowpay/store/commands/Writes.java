@@ -1,6 +1,7 @@
 package dev.tallowpay.store.commands;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Answer;
@@ -20,6 +21,7 @@ import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.Answers;
+import dev.tallowpay.store.requests.FlatWarrant;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.settlement.Links;
 
@@ -35,6 +37,7 @@ public final class Writes {
     private final Shelves shelves;
     private final Links links;
     private final Losses losses;
+    private final Warrants warrants;
     private int cartBytes;
 
     public Writes(
@@ -44,7 +47,8 @@ public final class Writes {
             Holds holds,
             Shelves shelves,
             Links links,
-            Losses losses) {
+            Losses losses,
+            Warrants warrants) {
         this.losses = losses;
         this.keys = keys;
         this.recent = recent;
@@ -52,6 +56,7 @@ public final class Writes {
         this.holds = holds;
         this.shelves = shelves;
         this.links = links;
+        this.warrants = warrants;
     }
 
     void beginEntry() {
@@ -70,9 +75,14 @@ public final class Writes {
                         : settled.getApplied().hasCart())) {
             return Answers.rejected(Rejection.Reason.BACKLOGGED);
         }
-        Answer answer = settled == null
-                ? settle(owner, serial, write, firstTime(owner, serial, write, sealed))
-                : Keys.replay(settled, write);
+        Answer answer;
+        if (warrants.endsToken(owner, FlatWarrant.of(write))) {
+            answer = Answers.rejected(Rejection.Reason.TOKEN_REVOKED);
+        } else if (settled == null) {
+            answer = settle(owner, serial, write, firstTime(owner, serial, write, sealed));
+        } else {
+            answer = Keys.replay(settled, write);
+        }
         cartBytes += answer.getDecision().getApplied().getCart().getSerializedSize();
         Checkout checkout = write.getCheckout();
         if (checkout.getReservation() != 0) {
@@ -109,7 +119,9 @@ public final class Writes {
                 default -> {} // Its entry is the record of its key.
             }
         }
-        return Answers.decided(decision.toBuilder().setRequestId(write.getKey().getRequestId()));
+        return answer.toBuilder()
+                .setDecision(decision.toBuilder().setRequestId(write.getKey().getRequestId()))
+                .build();
     }
 
     /** Whether it is about a step of a held order, or the key of one, that the reconciliation of a loss may restore. */
@@ -124,6 +136,11 @@ public final class Writes {
     }
 
     private Answer firstTime(byte[] owner, byte[] serial, Write write, Recalled sealed) {
+        Rejection.Reason offerEnded =
+                warrants.objectionToOffer(Span.of(write.getCheckout().getTerms().getOperator()), FlatWarrant.of(write));
+        if (offerEnded != null) {
+            return Answers.rejected(offerEnded);
+        }
         Party party = write.getOwner();
         Entry.Builder entry = Entry.newBuilder().setKey(write.getKey()).setSerial(ByteString.copyFrom(serial));
         OrderId id = Recall.orderOf(write);

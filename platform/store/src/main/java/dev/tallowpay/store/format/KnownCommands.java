@@ -61,6 +61,8 @@ public final class KnownCommands {
 
     /** From this one on, slots remember their losses, and the parties of an order are brought to agree after one. */
     public static final int LOSS_FORMAT = 8;
+    /** From this one on, the store itself refuses revoked tokens and ended offers, and both go by its clock. */
+    public static final int WARRANT_FORMAT = 8;
 
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 8;
@@ -170,6 +172,12 @@ public final class KnownCommands {
             LostPayments.Item 1 2
             OrderStatus 10
             Shipment 20
+            Write 55
+            Warrant 1 2 3 4
+            Command 55 56
+            EndOffers 1 2
+            Token 1 2
+            Shipment 55
             Shipment 14 15
             SlotsGrace 1 2
             Grace 1 2

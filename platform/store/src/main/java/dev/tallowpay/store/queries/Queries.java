@@ -19,9 +19,11 @@ import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Revocations;
+import dev.tallowpay.store.api.v4.RevocationsQuery;
 import dev.tallowpay.store.api.v4.Sequences;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.api.v4.Token;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.NotInMemory;
@@ -127,6 +129,10 @@ public final class Queries {
     }
 
     private Answer ifSettled(Write write) {
+        if (write.hasWarrant()
+                && standingOf(write.getOwner(), write.getWarrant().getIssuedS()) == Token.Standing.REVOKED) {
+            return Answers.rejected(Rejection.Reason.TOKEN_REVOKED);
+        }
         SettledKey settled = key(write.getOwner(), write.getKey().getText());
         return settled == null
                 ? Answers.rejected(Rejection.Reason.HISTORY_LOST)
@@ -248,14 +254,7 @@ public final class Queries {
                         .addAllSequences(forEachOf(
                                 query.getSequences().getOwnersList(),
                                 party -> Optional.of(sequenceOf(Parties.keyOf(party))))));
-            case REVOCATIONS ->
-                findings.setRevocations(
-                        query.getRevocations().hasAfter()
-                                ? parts.revoked.changedAfter(
-                                        query.getRevocations().getAfter())
-                                : Revocations.newBuilder()
-                                        .setLatest(parts.revoked.latest())
-                                        .setWhereabouts(holdings.describe()));
+            case REVOCATIONS -> findings.setRevocations(revocations(query.getRevocations()));
             case STANDING -> findings.setStanding(standing());
             case SHIP_AGAIN -> {
                 // It cannot stop halfway, and only an operator asks, after a loss.
@@ -264,6 +263,24 @@ public final class Queries {
             }
             default -> throw new InvalidRequest("not a query");
         };
+    }
+
+    private Revocations.Builder revocations(RevocationsQuery query) {
+        return query.hasAfter()
+                ? parts.revoked.changedAfter(query.getAfter())
+                : Revocations.newBuilder()
+                        .setLatest(parts.revoked.latest())
+                        .setWhereabouts(holdings.describe())
+                        .addAllStandings(forEachOf(
+                                query.getTokensList(),
+                                token -> Optional.of(standingOf(token.getSubject(), token.getIssuedS()))));
+    }
+
+    private Token.Standing standingOf(Party subject, int issuedS) {
+        byte[] owner = Parties.keyOf(subject);
+        return holdings.isOpen(owner)
+                ? parts.revoked.standing(owner, Integer.toUnsignedLong(issuedS))
+                : Token.Standing.UNSAID;
     }
 
     private long sequenceOf(byte[] owner) {

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.store.format.KnownCommands;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +22,7 @@ final class GroupClock {
     /** A time that is ahead of the clocks passes so many times slower. Holds and reservations still end, and the clocks catch up. */
     private static final int SLOWING = 2;
 
-    private final LongSupplier own;
+    private final SteadiedClock own;
     private final Clock steady;
     private final Supplier<List<Integer>> voters;
     private final LongSupplier groupTime;
@@ -32,7 +34,7 @@ final class GroupClock {
     private long groupOffset = Long.MIN_VALUE;
 
     GroupClock(LongSupplier own, Clock steady, Supplier<List<Integer>> voters, LongSupplier groupTime) {
-        this.own = own;
+        this.own = new SteadiedClock(own, this::steadyMillis);
         this.steady = steady;
         this.voters = voters;
         this.groupTime = groupTime;
@@ -43,15 +45,27 @@ final class GroupClock {
         offsets.put(replica, millis - steadyMillis());
     }
 
-    long millis() {
+    /** What this replica tells the others. */
+    long ownMillis() {
+        return own.millis();
+    }
+
+    /** Dates an entry. Offers and revocations go by the clocks themselves, so it also says how far they are behind. */
+    Batch.Builder date(Batch.Builder batch) {
         long agreed = agreedMillis();
+        long logged = loggedMillis(agreed);
+        return batch.setTimeMs(logged)
+                .setTimeAheadMs(batch.getFormat() >= KnownCommands.WARRANT_FORMAT ? logged - agreed : 0);
+    }
+
+    private long loggedMillis(long agreed) {
         long slowed = steadyMillis() / SLOWING;
         groupOffset = Math.max(groupOffset, groupTime.getAsLong() - slowed);
         return Math.max(agreed, groupOffset + slowed);
     }
 
-    private long agreedMillis() {
-        long now = own.getAsLong();
+    long agreedMillis() {
+        long now = ownMillis();
         long steadyNow = steadyMillis();
         List<Integer> all = voters.get();
         long[] clocks = new long[1 + all.size()];

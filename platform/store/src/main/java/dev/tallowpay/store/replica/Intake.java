@@ -10,6 +10,7 @@ import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.RequestHeads;
 import dev.tallowpay.store.state.Prepared;
 import java.time.Duration;
@@ -85,7 +86,11 @@ final class Intake {
         return clock == null ? 0 : clock.microsAt(loop.nanos()) / 1_000;
     }
 
-    void take(Request request) {
+    void take(Request asked) {
+        Request request = RequestHeads.asksForTheClock(asked.body())
+                ? new Request(
+                        asked.call(), reply -> asked.done().accept(Answers.withClock(reply, writes.clockMillis())))
+                : asked;
         boolean write = RequestHeads.isCommand(request.call().body());
         boolean fits = !write
                 || (request.bytes() <= MAX_WRITE_BYTES && applier.progress().hasRoom());

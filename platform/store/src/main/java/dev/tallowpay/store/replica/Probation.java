@@ -118,6 +118,8 @@ final class Probation implements Service {
             case BAR,
                     BARRED,
                     REPRIEVE,
+                    END_OFFERS,
+                    END_TOKEN,
                     FENCE,
                     FENCE_ALL,
                     RECOUNT,
@@ -138,8 +140,8 @@ final class Probation implements Service {
                 introduceLastGroup(call);
                 replica.call(call, done);
             }
-            // Without them a gateway that has just started could not even tell its callers of the doubt.
-            case REVOCATIONS -> replica.call(call, done);
+            // Those that it has are true, but it may have lost others.
+            case REVOCATIONS -> replica.call(call, reply -> done.accept(fromOldData(reply)));
             case SHIP_AGAIN, PROGRESS, OVERDUE, SUPPLY -> done.accept(NOT_YET);
             default -> {
                 if (withholdsPrices(call)) {

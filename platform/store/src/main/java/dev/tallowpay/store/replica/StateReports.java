@@ -38,7 +38,7 @@ final class StateReports {
         heard.put(peers.self(), new Heard(own, clock.nanos()));
         peers.sendToAll(Message.newBuilder()
                 .setStateReport(own.toBuilder()
-                        .setClockMs(System.currentTimeMillis())
+                        .setClockMs(groupClock.ownMillis())
                         .setBackupLagMs(backupLag.get().toMillis())
                         .setShippedIndex(backupLag.shippedIndex())
                         .build()

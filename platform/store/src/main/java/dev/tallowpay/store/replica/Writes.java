@@ -73,6 +73,11 @@ final class Writes {
         }
     }
 
+    /** What the next entry would say of the clocks. */
+    long clockMillis() {
+        return wallClock.agreedMillis();
+    }
+
     /** Whether waiting longer would not make the next entry any larger. */
     boolean fillEntry() {
         return waitingBytes >= MAX_ENTRY_BYTES;
@@ -99,7 +104,7 @@ final class Writes {
 
     private void proposeEntry(LogClock clock) {
         chargePassedOver();
-        Fence fence = new Fence(clock, gate.newBatch().setTimeMs(wallClock.millis()));
+        Fence fence = new Fence(clock, wallClock.date(gate.newBatch()));
         List<Request> requests = new ArrayList<>();
         RecordRun run = new RecordRun();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {

@@ -1,5 +1,7 @@
 package dev.tallowpay.store.requests;
 
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Decision;
@@ -30,6 +32,19 @@ public final class Answers {
 
     public static Answer rejected(Rejection rejection) {
         return Answer.newBuilder().setRejection(rejection).build();
+    }
+
+    /** The answer is not parsed again, since it may be long. */
+    public static Reply withClock(Reply reply, long clockMs) {
+        return reply instanceof Reply.Answer(byte[] body)
+                ? new Reply.Answer(Span.join(
+                                Span.of(body),
+                                Span.of(Answer.newBuilder()
+                                        .setClockMs(clockMs)
+                                        .build()
+                                        .toByteArray()))
+                        .toByteArray())
+                : reply;
     }
 
     public static Answer unknownProduct(String sku) {

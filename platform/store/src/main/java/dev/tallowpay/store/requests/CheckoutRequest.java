@@ -37,6 +37,9 @@ final class CheckoutRequest {
     long epoch;
     CheckoutExtras extras = CheckoutExtras.NONE;
 
+    @Nullable
+    Span warrant;
+
     private Span serial = Span.EMPTY;
 
     /** The checkout's fields from its first line on. */
@@ -107,6 +110,10 @@ final class CheckoutRequest {
         }
         readCheckout(in);
         epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
+        if (in.hasHigh(Write.WARRANT_FIELD_NUMBER)) {
+            warrant = in.bytes();
+            FlatWarrant.read(warrant);
+        }
         in.leave(outer);
         return true;
     }

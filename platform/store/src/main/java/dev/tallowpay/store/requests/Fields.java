@@ -56,6 +56,11 @@ public final class Fields {
         return takes(field * TAG + BYTES);
     }
 
+    /** The same for one whose number is over 15. */
+    boolean hasHigh(int field) {
+        return takesLong(field * TAG + BYTES);
+    }
+
     /** Likewise for a number, which {@link #number()} then reads. */
     boolean hasNumber(int field) {
         return takes(field * TAG + NUMBER);

@@ -17,6 +17,7 @@ import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.api.v4.Warrant;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.table.RowKind;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * record   = preamble body
  * preamble = 0x7F searched_before:4 opening_credit:8 epoch:8
  * body     = 0x77 flags:1 party party key_row_hash:4 total:8 after_ms:6 key_bytes:2 request_id_bytes:1
- *            shopper's-id merchant's-id key shared
+ *            shopper's-id merchant's-id key shared [warrant warrant_bytes:1]
  * party    = id_bytes:1 slot:2 hash:4
  * </pre>
  *
@@ -50,6 +51,7 @@ public final class FlatCheckout {
 
     private static final int CLEARS_CART = 1;
     private static final int HAS_EXTRAS = 2;
+    private static final int HAS_WARRANT = 4;
 
     private static final int SEARCHED_AT = 1;
     private static final int OPENING_CREDIT_AT = SEARCHED_AT + Integer.BYTES;
@@ -65,6 +67,8 @@ public final class FlatCheckout {
     private static final int REQUEST_ID_AT = AFTER_AT + Long.BYTES;
     private static final Span HEAD = Span.of(new byte[REQUEST_ID_AT + 1]);
 
+    private static final Span ONE_BYTE = Span.of(new byte[1]);
+
     /** The key's length has the rest of that word. */
     private static final int AFTER_BITS = 48;
 
@@ -77,12 +81,14 @@ public final class FlatCheckout {
     private final Span key;
     private final byte[] serial = new byte[Names.SERIAL_BYTES];
     private final CheckoutExtras extras;
+    private final @Nullable FlatWarrant warrant;
 
     private FlatCheckout(byte[] record, Owner shopper, Owner merchant, int keyAt, CheckoutExtras extras) {
         this.record = record;
         this.shopper = shopper;
         this.merchant = merchant;
         this.extras = extras;
+        warrant = hasWarrant(record) ? FlatWarrant.read(warrantIn(record)) : null;
         key = new Span(record, keyAt, keyBytes(record));
         System.arraycopy(record, keyAt + key.length() + SERIAL_AT, serial, 0, Names.SERIAL_BYTES);
     }
@@ -117,13 +123,13 @@ public final class FlatCheckout {
 
     /** A leader has checked it, and the log's checksums have kept it. So this checks only that it is whole. */
     static @Nullable FlatCheckout read(byte[] record) {
-        if ((record[FLAGS_AT] & ~(CLEARS_CART | HAS_EXTRAS)) != 0) {
+        if ((record[FLAGS_AT] & ~(CLEARS_CART | HAS_EXTRAS | HAS_WARRANT)) != 0) {
             return null;
         }
         int merchantsId = HEAD.length() + Owner.idBytesAt(record, SHOPPER_AT);
         int keyAt = merchantsId + Owner.idBytesAt(record, MERCHANT_AT);
         int sharedAt = keyAt + keyBytes(record);
-        if (sharedAt + SERIAL_AT + Names.SERIAL_BYTES > record.length
+        if (sharedAt + SERIAL_AT + Names.SERIAL_BYTES > sharedEnd(record)
                 || record[sharedAt] != Entry.SERIAL_FIELD_NUMBER * Fields.TAG + Fields.BYTES
                 || record[sharedAt + 1] != Names.SERIAL_BYTES) {
             return null;
@@ -136,7 +142,7 @@ public final class FlatCheckout {
                     keyAt,
                     (record[FLAGS_AT] & HAS_EXTRAS) == 0
                             ? CheckoutExtras.NONE
-                            : CheckoutExtras.in(Span.of(record).skip(sharedAt)));
+                            : CheckoutExtras.in(new Span(record, sharedAt, sharedEnd(record) - sharedAt)));
         } catch (InvalidRequest e) {
             return null;
         }
@@ -153,10 +159,16 @@ public final class FlatCheckout {
                 .fields(request.shopper.id())
                 .fields(request.merchant.id())
                 .size();
-        byte[] record = request.writeShared(out.fields(request.key), serial).finish();
+        request.writeShared(out.fields(request.key), serial);
+        Span warrant = request.warrant;
+        byte[] record = (warrant == null ? out : out.fields(warrant).fields(ONE_BYTE)).finish();
         record[0] = MARK;
         record[PREAMBLE_BYTES] = BODY_MARK;
         record[FLAGS_AT] = (byte) ((request.clearsCart ? CLEARS_CART : 0) | (request.extras.exist() ? HAS_EXTRAS : 0));
+        if (warrant != null) {
+            record[FLAGS_AT] |= HAS_WARRANT;
+            record[record.length - 1] = (byte) warrant.length();
+        }
         request.shopper.putPlace(record, SHOPPER_AT);
         request.merchant.putPlace(record, MERCHANT_AT);
         byte[] keyRow = StorageKeys.row(request.shopper.key(), RowKind.EXPIRING_KEY, Span.of(serial));
@@ -193,6 +205,9 @@ public final class FlatCheckout {
                 .setKey(parseKey())
                 .setCheckout(checkout)
                 .setEpoch(epoch());
+        if (warrant != null) {
+            write.setWarrant(Fields.parse(Warrant.parser(), warrantIn(record).toByteArray()));
+        }
         Request.Builder request = Request.newBuilder()
                 .setOpeningCredit(openingCredit())
                 .setAfterMs(afterMs())
@@ -260,6 +275,9 @@ public final class FlatCheckout {
 
     /** The earliest that has all its fields. */
     public int format() {
+        if (warrant != null) {
+            return KnownCommands.WARRANT_FORMAT;
+        }
         return terms().exist() ? KnownCommands.MARKET_FORMAT : KnownCommands.BASE_FORMAT;
     }
 
@@ -273,6 +291,10 @@ public final class FlatCheckout {
 
     public FlatTerms terms() {
         return extras.terms();
+    }
+
+    public @Nullable FlatWarrant warrant() {
+        return warrant;
     }
 
     public long epoch() {
@@ -314,7 +336,19 @@ public final class FlatCheckout {
 
     private Span shared() {
         int at = key.offset() + key.length();
-        return new Span(record, at, record.length - at);
+        return new Span(record, at, sharedEnd(record) - at);
+    }
+
+    private static boolean hasWarrant(byte[] record) {
+        return (record[FLAGS_AT] & HAS_WARRANT) != 0;
+    }
+
+    private static int sharedEnd(byte[] record) {
+        return hasWarrant(record) ? record.length - 1 - Byte.toUnsignedInt(record[record.length - 1]) : record.length;
+    }
+
+    private static Span warrantIn(byte[] record) {
+        return new Span(record, sharedEnd(record), Byte.toUnsignedInt(record[record.length - 1]));
     }
 
     private static int keyBytes(byte[] record) {

@@ -209,7 +209,7 @@ public final class RequestChecks {
         return millis >= 0 && millis <= LATEST_MS;
     }
 
-    static long checkTime(long millis) {
+    public static long checkTime(long millis) {
         InvalidRequest.unless(isTime(millis), "a time is out of range");
         return millis;
     }

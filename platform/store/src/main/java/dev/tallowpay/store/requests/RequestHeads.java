@@ -8,6 +8,7 @@ import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.MoveStep;
+import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
 
 /** What the first fields of a serialized request say. One that is malformed says nothing. */
@@ -23,6 +24,11 @@ public final class RequestHeads {
     public static boolean isDelivery(byte[] request) {
         return has(request, Request.COMMAND_FIELD_NUMBER, Command.DELIVER_FIELD_NUMBER)
                 || has(request, Request.COMMAND_FIELD_NUMBER, Command.MOVE_FIELD_NUMBER, MoveStep.TAKE_FIELD_NUMBER);
+    }
+
+    /** Whether its answer must say what the group's clock shows now, which the state of an idle group does not know. */
+    public static boolean asksForTheClock(byte[] request) {
+        return has(request, Request.QUERY_FIELD_NUMBER, Query.REVOCATIONS_FIELD_NUMBER);
     }
 
     /** 0 if it is out of range, which makes the request invalid. */

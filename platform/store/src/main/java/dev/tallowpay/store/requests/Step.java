@@ -6,7 +6,11 @@ import dev.tallowpay.store.table.StorageKeys;
 
 /** The times of the log entry that is being applied, and what its present command brings along. */
 public final class Step {
+    /** Groups pass their times to each other, so each is ahead of its own clock by as much as their clocks differ. */
+    private static final long USUAL_LEAD_MS = 1_000;
+
     private final GroupRecord.Builder record;
+    private long clockMs;
     private long epoch;
     private long openingCredit;
 
@@ -29,6 +33,25 @@ public final class Step {
     /** The group's time, in Unix milliseconds. */
     public long timeMs() {
         return record.getTimeMs();
+    }
+
+    /** Call once the entry's time is set. */
+    public void setClock(long millis) {
+        boolean counts = format() >= KnownCommands.WARRANT_FORMAT && millis > 0 && millis < timeMs();
+        clockMs = counts ? millis : timeMs();
+    }
+
+    /**
+     * What the group's clocks say. Its time never goes back, so that stays ahead long after a clock that was wrong, here or in
+     * another group. Whatever is compared with a time from outside goes by this.
+     */
+    public long clockMs() {
+        return clockMs;
+    }
+
+    /** By how much the time is ahead of the clock; 0 if that is no more than usual. */
+    public long aheadMs() {
+        return timeMs() - clockMs > USUAL_LEAD_MS ? timeMs() - clockMs : 0;
     }
 
     /** The format in force. A command that an earlier one has must do what it did there. */

@@ -39,7 +39,16 @@ public final class Entries {
         long time = Math.max(batch.getLogTimeMicros() / 1_000, state.appliedTimeMillis());
         int checksum = Openings.markOf(index, entry).getPayloadCrc32C();
         return state.apply(
-                new LogEntry(index, entry.getTerm(), time, batch.getTimeMs(), commands, checksum, checkouts), answer);
+                new LogEntry(
+                        index,
+                        entry.getTerm(),
+                        time,
+                        batch.getTimeMs(),
+                        batch.getTimeAheadMs(),
+                        commands,
+                        checksum,
+                        checkouts),
+                answer);
     }
 
     /** Applies the next entry to a state that serves nobody. It waits for the disk, unless that stays full. */

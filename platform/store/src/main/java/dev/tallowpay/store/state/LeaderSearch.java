@@ -16,6 +16,7 @@ import dev.tallowpay.store.commands.Reservations;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.FlatCheckout;
+import dev.tallowpay.store.requests.FlatWarrant;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.Sends;
@@ -52,7 +53,10 @@ final class LeaderSearch {
         this.record = record;
     }
 
-    List<Prepared> prepare(List<byte[]> commands, boolean fetchRows) {
+    List<Prepared> prepare(List<byte[]> sent, boolean fetchRows) {
+        List<byte[]> commands = record.getFormat() >= KnownCommands.WARRANT_FORMAT
+                ? sent
+                : sent.stream().map(FlatWarrant::removedFrom).toList();
         long searchedBefore;
         try {
             searchedBefore = recent.searchableBefore();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logTimeMillis never goes back
  * @param clockMillis the wall clock, which may say anything
+ * @param aheadMillis by how much the leader has put that ahead of the group's real clocks
  * @param commands those that were in time; there may be none
  * @param checksum of the entry as the log has it, or 0 if there is no log
  * @param checkouts for each command, what {@link FlatCheckout#of} makes of it
@@ -22,12 +23,13 @@ public record LogEntry(
         long term,
         long logTimeMillis,
         long clockMillis,
+        long aheadMillis,
         List<byte[]> commands,
         int checksum,
         List<@Nullable FlatCheckout> checkouts) {
 
     public LogEntry(long index, long term, long logTimeMillis, long clockMillis, List<byte[]> commands) {
-        this(index, term, logTimeMillis, clockMillis, commands, 0, checkoutsAmong(commands));
+        this(index, term, logTimeMillis, clockMillis, 0, commands, 0, checkoutsAmong(commands));
     }
 
     public static List<@Nullable FlatCheckout> checkoutsAmong(List<byte[]> commands) {

@@ -73,6 +73,7 @@ final class Shard implements AutoCloseable {
                 .setAppliedTerm(entry.term())
                 .setLogTimeMs(entry.logTimeMillis())
                 .setTimeMs(entry.timeAfter(record.getTimeMs()));
+        parts.step.setClock(entry.clockMillis() - entry.aheadMillis());
         checksums.add(entry.index(), entry.checksum());
         parts.links.beginEntry(entry.term());
         parts.published.beginEntry(entry.index(), entry.term(), entry.logTimeMillis());

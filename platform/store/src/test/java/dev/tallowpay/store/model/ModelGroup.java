@@ -42,6 +42,7 @@ public final class ModelGroup {
     private final Fees fees = new Fees(this);
     private int format = KnownCommands.NEWEST_FORMAT;
     private long timeMs;
+    private long clockMs;
 
     /** The placement says where this group believes an owner to be. It must be right about the group's own. */
     public ModelGroup(int number, long openingCredit, ToIntFunction<Party> placement) {
@@ -69,6 +70,7 @@ public final class ModelGroup {
     public Answer answer(Request request, long clockMs, long logTimeMs) {
         if (request.hasCommand()) {
             timeMs = Math.max(timeMs, Math.max(clockMs, request.getAfterMs()));
+            this.clockMs = format >= KnownCommands.WARRANT_FORMAT && clockMs > 0 ? clockMs : timeMs;
         }
         return dispatch(request, logTimeMs).toBuilder().setTimeMs(timeMs).build();
     }
@@ -123,6 +125,8 @@ public final class ModelGroup {
             case BAR,
                     BARRED,
                     REPRIEVE,
+                    END_OFFERS,
+                    END_TOKEN,
                     PROBE,
                     ACCEPT_LOSS,
                     FENCE_ALL,
@@ -209,6 +213,11 @@ public final class ModelGroup {
 
     long timeMs() {
         return timeMs;
+    }
+
+    /** Offers and revocations go by this. */
+    long clockMs() {
+        return clockMs;
     }
 
     Stock stock() {

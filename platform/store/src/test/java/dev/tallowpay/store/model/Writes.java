@@ -96,7 +96,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         };
         long expiresAt = edit && decision.hasApplied() ? logTimeMs + KEY_RETENTION_MS : OwnerState.Settled.NEVER;
         owner.keys.put(key.getText(), new OwnerState.Settled(key, decision.build(), expiresAt));
-        return Answers.decided(decision);
+        return answer.toBuilder().setDecision(decision).build();
     }
 
     private Answer firstTime(OwnerState owner, Write write) {
@@ -124,12 +124,14 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
                 yield Answers.APPLIED;
             }
             case REVOKE -> {
-                long beforeS = group.timeMs() / 1000 + 1;
+                long beforeS = group.clockMs() / 1000 + 1;
                 group.send(Notice.newBuilder()
                         .setTo(write.getRevoke())
                         .setRevokedBeforeS(beforeS)
                         .build());
-                yield Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS));
+                yield Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS)).toBuilder()
+                        .setClockMs(group.format() >= KnownCommands.WARRANT_FORMAT ? group.clockMs() : 0)
+                        .build();
             }
             case CHANGE_STOCK -> stock.change(owner, write.getChangeStock());
             case CHANGE_PRICE -> stock.reprice(owner, write.getChangePrice());
@@ -147,7 +149,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
 
     private Answer checkout(OwnerState shopper, Checkout checkout, Entry.Builder entry) {
         Terms terms = checkout.getTerms();
-        if (checkout.hasTerms() && terms.getExpiresMs() <= group.timeMs()) {
+        if (checkout.hasTerms() && terms.getExpiresMs() <= group.clockMs()) {
             return Answers.declined(Decline.Reason.OFFER_EXPIRED);
         }
         long reservation = checkout.getReservation();
@@ -158,7 +160,9 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
                 .mapToLong(line -> line.getPrice() * line.getQuantity())
                 .sum();
         if (checkout.hasTerms()) {
-            entry.setTerms(terms);
+            long aheadMs = group.timeMs() - group.clockMs();
+            entry.setTerms(terms.toBuilder()
+                    .setExpiresMs(terms.getExpiresMs() + (terms.getCard() && aheadMs > 1_000 ? aheadMs : 0)));
             total = terms.getCard() ? 0 : terms.getTotal();
         }
         entry.setKind(Entry.Kind.ORDER)

@@ -2,10 +2,13 @@ package dev.tallowpay.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.store.format.KnownCommands;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupClockTest {
     private long own;
@@ -26,7 +29,7 @@ class GroupClockTest {
         clock.hear(2, second);
         clock.hear(3, third);
 
-        assertThat(clock.millis()).isEqualTo(logged);
+        assertThat(clock.date(Batch.newBuilder()).getTimeMs()).isEqualTo(logged);
     }
 
     @Test
@@ -34,7 +37,7 @@ class GroupClockTest {
         own = 9_000_000;
         clock.hear(2, 50_000);
 
-        assertThat(clock.millis()).isEqualTo(50_000);
+        assertThat(clock.date(Batch.newBuilder()).getTimeMs()).isEqualTo(50_000);
     }
 
     @Test
@@ -59,9 +62,39 @@ class GroupClockTest {
         assertThat(logAfter(26_000)).isEqualTo(80_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, -40_000})
+    void tenSecondsOfAWrongClockAreNeitherLoggedNorReported(long step) {
+        own = 50_000;
+        logAfter(0);
+        own += step;
+        for (int second = 0; second <= 10; second++) {
+            assertThat(logAfter(second == 0 ? 0 : 1_000)).isEqualTo(50_000 + passed);
+            assertThat(clock.ownMillis()).isEqualTo(groupTime);
+        }
+        own -= step;
+
+        assertThat(logAfter(1_000)).isEqualTo(61_000);
+        assertThat(logAfter(20_000)).isEqualTo(81_000);
+    }
+
+    @Test
+    void aStepThatLastsIsTakenAndAnEntryThenSaysHowFarItsTimeIsAhead() {
+        own = 3_650_000;
+        logAfter(0);
+        own = 50_000;
+        logAfter(0);
+        logAfter(11_000);
+
+        Batch.Builder dated = clock.date(Batch.newBuilder().setFormat(KnownCommands.WARRANT_FORMAT));
+        assertThat(dated.getTimeMs()).isGreaterThan(3_650_000);
+        assertThat(dated.getTimeMs() - dated.getTimeAheadMs()).isEqualTo(61_000);
+        assertThat(clock.date(Batch.newBuilder().setFormat(7)).getTimeAheadMs()).isZero();
+    }
+
     private long logAfter(long millis) {
         passed += millis;
-        groupTime = Math.max(groupTime, clock.millis());
+        groupTime = Math.max(groupTime, clock.date(Batch.newBuilder()).getTimeMs());
         return groupTime;
     }
 }

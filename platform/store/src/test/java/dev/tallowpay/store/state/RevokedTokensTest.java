@@ -21,8 +21,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,20 +67,27 @@ class RevokedTokensTest {
     }
 
     @Test
-    void aFullListStaysFullAndGivesNoTokenBackInWhateverOrderItIsMade() {
+    void aFullListSpillsItsEarliestAndForgetsNoneInWhateverOrderItIsMade() {
         int count = 3 * RevocationLists.MOST_SUBJECTS;
-        List<RevocationList> each = new ArrayList<>(IntStream.rangeClosed(1, count)
-                .mapToObj(time -> RevocationLists.of("shopper:" + time, time))
-                .toList());
-        RevocationList inOrder = each.stream().reduce(RevocationLists::merge).orElseThrow();
-        Collections.shuffle(each, new Random(1));
+        List<Integer> times =
+                new ArrayList<>(IntStream.rangeClosed(1, count).boxed().toList());
+        Set<RevocationList> made = new HashSet<>();
+        for (int order = 0; order < 3; order++) {
+            Map<Long, Long> spilled = new HashMap<>();
+            RevocationList list = times.stream()
+                    .map(time -> RevocationLists.of("shopper:" + time, time))
+                    .reduce((one, other) ->
+                            RevocationLists.merge(one, other, RevocationLists.MOST_SUBJECTS, spilled::put))
+                    .orElseThrow();
+            LongUnaryOperator rows = hash -> spilled.getOrDefault(hash, 0L);
 
-        assertThat(each.stream().reduce(RevocationLists::merge)).contains(inOrder);
-        assertThat(inOrder.getSubjectsCount()).isEqualTo(RevocationLists.MOST_SUBJECTS);
-        int dropped = count - RevocationLists.MOST_SUBJECTS;
-        assertThat(IntStream.rangeClosed(1, count))
-                .allMatch(
-                        time -> RevocationLists.revokedBeforeS(inOrder, "shopper:" + time) == Math.max(time, dropped));
+            assertThat(list.getSubjectsCount()).isEqualTo(RevocationLists.MOST_SUBJECTS);
+            assertThat(times).allMatch(time -> RevocationLists.revokedBeforeS(list, rows, "shopper:" + time) == time);
+            assertThat(RevocationLists.revokedBeforeS(list, rows, ANN)).isZero();
+            made.add(list);
+            Collections.shuffle(times, new Random(order));
+        }
+        assertThat(made).hasSize(1);
     }
 
     /** The lists are stored, so this never changes. */

@@ -17,7 +17,7 @@ But a paid offer must still replay. An offer whose signature fails is therefore 
 The fingerprint covers the offer's text, so only the very text that paid gets the 201. A key's version in the offer would spare forgeries that trip, but a forger can name a retired version, so it was left out.
 A plain checkout under `offers: required` goes the same way, and so replays if it paid before the switch.
 
-The store refuses a token of a retired key even through a gateway that has not heard of the retirement. It does not do so for an offer's key. Revoking an operator's tokens does not end its offers either.
+The store refuses a token of a retired key even through a gateway that has not heard of the retirement. It does not do so for an offer's key. Revoking an operator's tokens does not end its offers either. [Format 8](warrants.md) mends both.
 
 ## Once, whatever the key
 

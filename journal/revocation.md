@@ -1,5 +1,7 @@
 # Revoking a caller's tokens
 
+From format 8 the store checks writes itself, and a full list ends no bystander: see [warrants](warrants.md). This page has the first design.
+
 **The problem.** The only way to end a stolen token was to rotate the key, which ends every token of the cluster's own and none of a provider's.
 An operator's revocation must reach every gateway in 2 s, hold at a gateway that has just started, and cost a checkout nothing. It must add no idle traffic that grows with gateways times shards.
 

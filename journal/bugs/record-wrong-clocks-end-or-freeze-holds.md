@@ -17,4 +17,4 @@ At full speed the clocks would never catch up, and groups that pass their times 
 
 **Test.** `GroupClockTest`, which needs the new constructor. So only the outside test's two scripts were seen to fail before, and both now hold.
 
-**Left.** If most of a group's clocks jump ahead, holds still end early, and events are misdated for twice the step. Holds made in that time last up to twice as long.
+**Left,** for steps that last over 10 s; shorter ones are [now ridden out](../clocks.md). If most of a group's clocks jump ahead, holds still end early, and events are misdated for twice the step. Holds made in that time last up to twice as long.

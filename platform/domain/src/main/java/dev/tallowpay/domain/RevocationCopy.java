@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class RevocationCopy {
     public final class Watch {
         final String subject;
         final long issuedAtS;
+        final BooleanSupplier withdrawn;
         private final Runnable onRevoked;
 
         /** Its slot's list when its shard last found it good. */
@@ -39,9 +41,10 @@ public final class RevocationCopy {
 
         boolean asking;
 
-        private Watch(String subject, long issuedAtS, Runnable onRevoked) {
+        private Watch(String subject, long issuedAtS, BooleanSupplier withdrawn, Runnable onRevoked) {
             this.subject = subject;
             this.issuedAtS = issuedAtS;
+            this.withdrawn = withdrawn;
             this.onRevoked = onRevoked;
         }
 
@@ -117,9 +120,9 @@ public final class RevocationCopy {
         return issuedAtS >= list.getSpilledBeforeS();
     }
 
-    /** A wait that is to be ended, on the node's loop, if its token is revoked meanwhile. */
-    public Watch watch(String subject, long issuedAtS, Runnable onRevoked) {
-        var watch = new Watch(subject, issuedAtS, onRevoked);
+    /** A wait that is to be ended, on the node's loop, if its token is revoked or withdrawn meanwhile. */
+    public Watch watch(String subject, long issuedAtS, BooleanSupplier withdrawn, Runnable onRevoked) {
+        var watch = new Watch(subject, issuedAtS, withdrawn, onRevoked);
         watches.add(watch);
         return watch;
     }

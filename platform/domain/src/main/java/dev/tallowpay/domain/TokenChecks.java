@@ -46,7 +46,7 @@ public final class TokenChecks {
     /** Of the answers that wait. */
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
-    private static final int BYTES_PER_QUESTION = 1_024;
+    private static final long BYTES_PER_QUESTION = 1_024;
 
     /** A wait's token is asked about sooner than a read's, to leave time for the answer. */
     private static final Duration FRESH_FOR_WAITS = Duration.ofMillis(1_500);
@@ -141,7 +141,7 @@ public final class TokenChecks {
     void reviewWaits() {
         long now = node.loop().nanos();
         for (RevocationCopy.Watch watch : copy.watches()) {
-            if (copy.isRevoked(watch.subject, watch.issuedAtS)) {
+            if (copy.isRevoked(watch.subject, watch.issuedAtS) || watch.withdrawn.getAsBoolean()) {
                 watch.revoke();
             } else if (!watch.asking
                     && bytes < MOST_BYTES / 2

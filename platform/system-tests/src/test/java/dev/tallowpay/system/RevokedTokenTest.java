@@ -2,10 +2,12 @@ package dev.tallowpay.system;
 
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.start.Startup;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.system.TestCluster.Answer;
@@ -62,6 +64,41 @@ class RevokedTokenTest extends CommandTest {
             assertThat(statuses(restored.control(), Cluster.open(d).token(ANN, Duration.ofHours(1))))
                     .containsOnly("200");
             assertNeverServed(restored.control(), old);
+        }
+    }
+
+    @Test
+    void aShardThatHasLostHistoryVouchesForNoToken() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny");
+                var stolen = new Bearer(cluster.control(), ANN)) {
+            Cluster control = cluster.control();
+            List<Slot> stores = control.slots(Tier.STORE);
+            cluster.write("merchant:m", "PUT /v1/products/tea", "price", "{\"price\": 1}");
+            assertThat(cluster.write(ANN, "POST /v1/checkouts", "paid", CHECKOUT)
+                            .status())
+                    .isEqualTo(201);
+            new Stores(cluster).assertAgree();
+            control.stop(stores);
+            for (Slot store : stores) {
+                Folders.copy(control.dataDir(store), dir.resolve(store.name()));
+            }
+            new Startup(control).up();
+            revoke(cluster, ANN);
+            control.stop(stores);
+            for (Slot store : stores) {
+                Folders.delete(control.dataDir(store));
+                Folders.copy(dir.resolve(store.name()), control.dataDir(store));
+            }
+            control.kill(control.slots(Tier.GATEWAY));
+            assertThatThrownBy(new Startup(control)::up).hasMessageContaining("has lost history");
+
+            Slot gateway = cluster.gateway(0);
+            Eventually.until(
+                    "the gateway to tell of the loss",
+                    () -> stolen.read(gateway).join().body().asText().contains("history_lost"));
+            for (String path : List.of("/v1/events", "/v1/keys/paid")) {
+                assertThat(stolen.read(gateway, path).join().status()).isEqualTo(503);
+            }
         }
     }
 

@@ -137,14 +137,16 @@ class RevocationTest {
         try (World world = new World(1, 1, 1, 1)) {
             RevocationCopy copy = started(world, 0);
             List<String> ended = new ArrayList<>();
-            copy.watch("shopper:ann", nowS(world), () -> ended.add("old"));
-            copy.watch("shopper:ann", nowS(world), () -> ended.add("over")).end();
-            copy.watch("shopper:bo", nowS(world), () -> ended.add("other"));
+            copy.watch("shopper:ann", nowS(world), () -> false, () -> ended.add("old"));
+            copy.watch("shopper:ann", nowS(world), () -> false, () -> ended.add("over"))
+                    .end();
+            copy.watch("shopper:bo", nowS(world), () -> false, () -> ended.add("other"));
+            copy.watch("shopper:cy", nowS(world), () -> true, () -> ended.add("withdrawn"));
             revoke(world, "shopper:ann");
-            copy.watch("shopper:ann", nowS(world), () -> ended.add("new"));
+            copy.watch("shopper:ann", nowS(world), () -> false, () -> ended.add("new"));
             world.time.pass(PROMISE);
 
-            assertThat(ended).containsExactly("old");
+            assertThat(ended).containsExactlyInAnyOrder("old", "withdrawn");
         }
     }
 

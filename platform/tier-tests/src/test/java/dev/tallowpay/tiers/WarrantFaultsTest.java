@@ -146,12 +146,12 @@ class WarrantFaultsTest extends Till {
         for (int step = 0; step < 1_000; step++) {
             int first = step * 100;
             world.time.after(
-                    Duration.ofMillis(step * 12),
+                    Duration.ofMillis(step * 12L),
                     () -> IntStream.range(first, first + 100)
                             .forEach(i -> world.send(0, revocation("shopper:x" + i), World.BUDGET, _ -> {})));
         }
         for (String subject : List.of("shopper:ann", "merchant:bo", "operator:cy")) {
-            gateways.forEach(gateway -> gateway.copy.watch(subject, earlierS, () -> ended.add(subject)));
+            gateways.forEach(gateway -> gateway.copy.watch(subject, earlierS, () -> false, () -> ended.add(subject)));
             revoke(subject);
             world.time.pass(PROMISE);
 

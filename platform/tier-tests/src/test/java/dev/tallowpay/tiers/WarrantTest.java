@@ -108,7 +108,7 @@ class WarrantTest extends Till {
                 .toList();
         List<String> ended = new ArrayList<>();
         Stream.of(shopper, neighbours.getFirst())
-                .forEach(subject -> running.copy.watch(subject, earlierS, () -> ended.add(subject)));
+                .forEach(subject -> running.copy.watch(subject, earlierS, () -> false, () -> ended.add(subject)));
         revokeAll(neighbours.subList(0, 200));
         revokeAll(neighbours.subList(200, 300));
         moveToANewShard(shopper);

@@ -153,7 +153,8 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     /** Null if it is still good. */
     private @Nullable Problem endOfToken() {
         Valid valid = requireNonNull(token);
-        if (parts.revocations().isRevoked(valid.subject(), valid.issuedAtS())) {
+        if (parts.revocations().isRevoked(valid.subject(), valid.issuedAtS())
+                || valid.withdrawn().getAsBoolean()) {
             return Problem.INVALID_TOKEN;
         }
         return tokenLifeMillis() <= 0 ? Problem.EXPIRED_TOKEN : null;
@@ -172,7 +173,8 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     /** A revocation ends the wait as if the caller had given it up, and {@link #word} then refuses. */
     private RevocationCopy.Watch watchToken(Attempt attempt) {
         Valid valid = requireNonNull(token);
-        return parts.revocations().watch(valid.subject(), valid.issuedAtS(), attempt.cancellation()::endInput);
+        return parts.revocations()
+                .watch(valid.subject(), valid.issuedAtS(), valid.withdrawn(), attempt.cancellation()::endInput);
     }
 
     /** Its callback is made here, where it cannot keep the request's headers and body while it waits. */

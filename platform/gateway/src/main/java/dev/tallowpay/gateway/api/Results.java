@@ -87,7 +87,7 @@ final class Results {
             case ORDERS -> new Pages(json, caller).orders(response.getOrders());
             case EVENTS -> new Pages(json, caller).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);
-            case RECEIPT, DECLINE, REJECTION, CREDIT_ARRIVED, WATCHED, RESULT_NOT_SET ->
+            case RECEIPT, DECLINE, REJECTION, CREDIT_ARRIVED, WATCHED, CHECKED_TOKENS, RESULT_NOT_SET ->
                 throw new IllegalArgumentException(response.getResultCase() + " is not worded here");
         }
         if (response.getCreditLost()) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,24 @@ public final class TokenVerifier {
      * The token is good, and speaks for this subject until that Unix time.
      *
      * @param issuedAtS 0 if it does not say
+     * @param withdrawn whether its provider's key, or that provider, has been removed since. Any thread may ask
      */
-    public record Valid(String subject, int keyVersion, long expiresAtMillis, long issuedAtS, boolean readOnly)
+    public record Valid(
+            String subject,
+            int keyVersion,
+            long expiresAtMillis,
+            long issuedAtS,
+            boolean readOnly,
+            BooleanSupplier withdrawn)
             implements Check {
+        /** The store refuses the cluster's own keys once they are retired. */
+        @SuppressWarnings("UnnecessaryLambda") // Equal tokens must have the same.
+        private static final BooleanSupplier NEVER = () -> false;
+
+        public Valid(String subject, int keyVersion, long expiresAtMillis, long issuedAtS, boolean readOnly) {
+            this(subject, keyVersion, expiresAtMillis, issuedAtS, readOnly, NEVER);
+        }
+
         public Valid(String subject, int keyVersion, long expiresAtMillis) {
             this(subject, keyVersion, expiresAtMillis, 0, false);
         }

@@ -61,6 +61,7 @@ final class Checker {
 
     private final List<Issuer> issuers;
     private final int tokenKey;
+    private volatile List<Issuer> stillAccepted;
     private final Map<URI, KeySet> keySets;
     private final TokenCache cache;
     private final Clock clock;
@@ -92,6 +93,7 @@ final class Checker {
             SignInMetrics metrics) {
         this.issuers = issuers;
         this.tokenKey = tokenKey;
+        stillAccepted = issuers;
         this.mostRemembered = limits.parkedBytes() / BYTES_BESIDE_REQUEST;
         this.keySets = keySets;
         this.cache = cache;
@@ -199,14 +201,25 @@ final class Checker {
         }
     }
 
+    /** Ends the requests that wait with tokens of any other issuer. For any thread. */
+    void giveWayTo(@Nullable Checker next) {
+        stillAccepted = next == null ? List.of() : next.issuers;
+    }
+
     private @Nullable Check verify(Job job, ProviderToken token) {
         KeySet keys = requireNonNull(keySets.get(token.issuer().jwksUrl()));
         KeySet.Fetch fetch = keys.last();
         List<SigningKey> candidates = token.candidates(fetch.keys());
         for (SigningKey key : candidates) {
             if (key.signed(token.jwt())) {
+                Issuer issuer = token.issuer();
                 Valid valid = new Valid(
-                        token.subject(), tokenKey, token.expiresAtMillis(), token.issuedAtS(), token.readOnly());
+                        token.subject(),
+                        tokenKey,
+                        token.expiresAtMillis(),
+                        token.issuedAtS(),
+                        token.readOnly(),
+                        () -> key.withdrawn() || !stillAccepted.contains(issuer));
                 firstCame.remove(job.digest());
                 cache.add(job.digest(), valid, key);
                 return valid;

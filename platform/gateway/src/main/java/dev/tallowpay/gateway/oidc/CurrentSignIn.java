@@ -18,7 +18,7 @@ public final class CurrentSignIn {
 
     /** Null accepts no provider's tokens. Call from one thread. */
     public void use(@Nullable SignIn next) {
-        Optional.ofNullable(current).ifPresent(last -> last.unregister(metrics));
+        Optional.ofNullable(current).ifPresent(last -> last.giveWayTo(next, metrics));
         if (next != null) {
             next.register(metrics);
         }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway's loops share to accept providers' tokens: the cache, the thread that verifies, and one for each key set. */
 public final class SignIn implements AutoCloseable {
@@ -94,8 +95,9 @@ public final class SignIn implements AutoCloseable {
         metrics.register(registry);
     }
 
-    void unregister(PrometheusRegistry registry) {
+    void giveWayTo(@Nullable SignIn next, PrometheusRegistry registry) {
         metrics.unregister(registry);
+        checker.giveWayTo(next == null ? null : next.checker);
     }
 
     ProviderTokens on(Loop loop) {

@@ -143,7 +143,7 @@ class TokenVerifierTest {
     void followsARotationAndAcceptsBothKeysMeanwhile() {
         byte[] next = "n".repeat(32).getBytes(UTF_8);
         String older = signed(HS256, CLAIMS);
-        String newer = new TokenMint(next).mint("shopper:ann", NOW.plusSeconds(1));
+        String newer = new TokenMint(next).mint("shopper:ann", Instant.EPOCH, NOW.plusSeconds(1), false);
         assertThat(check(older)).isInstanceOf(Valid.class);
         assertThat(check(newer)).isInstanceOf(Invalid.class);
 

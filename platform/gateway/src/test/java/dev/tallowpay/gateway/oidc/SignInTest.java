@@ -20,6 +20,8 @@ import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.gateway.auth.Issuer.Role;
 import dev.tallowpay.gateway.kit.Answer;
@@ -31,6 +33,8 @@ import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.v4.Account;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -294,6 +298,28 @@ class SignInTest {
 
         assertThat(send(provider.token(next, "ann")).status()).isEqualTo(201);
         assertInvalid(old);
+    }
+
+    @Test
+    void aReadIsWithheldIfItsTokensKeyIsWithdrawnMeanwhile() throws Exception {
+        HeldEdge edge = new HeldEdge();
+        gateway = new TestGateway(edge, clock -> signIn(clock, provider.as(Role.SHOPPER)), List.of());
+        String old = provider.token(RSA, "ann");
+        try (Wire wire = wire(Protocol.HTTP_2)) {
+            wire.send(Call.of("GET", "/v1/account")
+                    .set("authorization", "Bearer " + old)
+                    .set("deadline-ms", "30000"));
+            HeldEdge.Held read = edge.next();
+            provider.publish(EC);
+            assertInvalid(provider.token(ec("unknown"), "bo"));
+
+            Response account = Response.newBuilder()
+                    .setAccount(Account.getDefaultInstance())
+                    .build();
+            read.answer(gateway, new Verdict(Reply.Answer.of(account), 0, null));
+
+            assertThat(wire.read().code()).isEqualTo("invalid_token");
+        }
     }
 
     @Test

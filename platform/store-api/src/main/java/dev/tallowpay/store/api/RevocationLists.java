@@ -50,7 +50,11 @@ public final class RevocationLists {
         return issuedS > clockMs / 1_000 + MOST_SKEW_S;
     }
 
-    /** @param spilled gives the time of an entry that the list has spilled, by its hash, or 0 */
+    /**
+     * Of a token that is not {@linkplain #isAhead ahead}.
+     *
+     * @param spilled gives the time of an entry that the list has spilled, by its hash, or 0
+     */
     public static Token.Standing standing(
             RevocationList list, LongUnaryOperator spilled, String subject, long issuedS) {
         long beforeS = revokedBeforeS(list, spilled, subject);

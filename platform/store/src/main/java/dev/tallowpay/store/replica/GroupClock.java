@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * The wall clock that a leader logs. A group's time never goes back, so one clock that is far ahead would expire every
- * hold and misdate all later events. So the leader's own counts only while it is near the median of the voters'. Use on the loop.
+ * hold and misdate all later events. So the leader's own counts only while it is near the time that a majority of the voters have reached. Use on the loop.
  */
 final class GroupClock {
     /** What is known of the others is behind by the time that their reports took. */
@@ -23,7 +23,6 @@ final class GroupClock {
     private static final int SLOWING = 2;
 
     private final SteadiedClock own;
-    private final Clock steady;
     private final Supplier<List<Integer>> voters;
     private final LongSupplier groupTime;
 
@@ -34,15 +33,25 @@ final class GroupClock {
     private long groupOffset = Long.MIN_VALUE;
 
     GroupClock(LongSupplier own, Clock steady, Supplier<List<Integer>> voters, LongSupplier groupTime) {
-        this.own = new SteadiedClock(own, this::steadyMillis);
-        this.steady = steady;
+        this.own = new SteadiedClock(own, () -> TimeUnit.NANOSECONDS.toMillis(steady.nanos()));
         this.voters = voters;
         this.groupTime = groupTime;
     }
 
     /** Takes what another replica's wall clock has just shown. */
     void hear(int replica, long millis) {
+        own.millis();
         offsets.put(replica, millis - steadyMillis());
+    }
+
+    /** Whether it has heard so many voters that a minority of wrong clocks cannot put it ahead. */
+    boolean isKnown() {
+        List<Integer> all = voters.get();
+        int heard = 1;
+        for (Integer voter : all) {
+            heard += offsets.containsKey(voter) ? 1 : 0;
+        }
+        return heard >= majorityOf(all);
     }
 
     /** What this replica tells the others. */
@@ -78,12 +87,16 @@ final class GroupClock {
             }
         }
         Arrays.sort(clocks, 0, count);
-        // Of two, the earlier: a time that is behind mends itself.
-        long median = clocks[(count - 1) / 2];
-        return Math.abs(now - median) <= NEAR_MILLIS ? now : median;
+        // One that is unheard counts as the earliest: a time that is behind mends itself.
+        long reached = clocks[Math.max(0, count - majorityOf(all))];
+        return Math.abs(now - reached) <= NEAR_MILLIS ? now : reached;
+    }
+
+    private static int majorityOf(List<Integer> all) {
+        return all.size() / 2 + 1;
     }
 
     private long steadyMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(steady.nanos());
+        return own.pacedMillis();
     }
 }

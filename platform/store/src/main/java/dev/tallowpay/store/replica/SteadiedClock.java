@@ -21,6 +21,8 @@ final class SteadiedClock {
     private long latest;
 
     private long steppedAt;
+    private long lastWall;
+    private long leapt;
     private boolean read;
 
     /** Both in milliseconds. */
@@ -29,9 +31,21 @@ final class SteadiedClock {
         this.steady = steady;
     }
 
+    /** The steady clock, without the leaps that {@link #millis} has seen. */
+    long pacedMillis() {
+        return steady.getAsLong() - leapt;
+    }
+
     long millis() {
-        long now = steady.getAsLong();
-        long offset = wall.getAsLong() - now;
+        long shown = wall.getAsLong();
+        long offset = shown - pacedMillis();
+        if (read && shown >= lastWall && latest - offset > SMALL_MILLIS) {
+            // The wall clock has not gone back, so it is the steady one that has leapt.
+            leapt += latest - offset;
+            offset = latest;
+        }
+        lastWall = shown;
+        long now = shown - offset;
         if (Math.abs(offset - latest) > SMALL_MILLIS) {
             steppedAt = now;
         }

@@ -92,6 +92,7 @@ final class Writes {
     boolean canPropose() {
         return !waiting.isEmpty()
                 && raft.hasRoom()
+                && wallClock.isKnown()
                 && (proposed.isEmpty() || proposed.getLast().index() - raft.commitIndex() < MAX_UNCOMMITTED_ENTRIES);
     }
 

@@ -14,8 +14,9 @@ class GroupClockTest {
     private long own;
     private long passed;
     private long groupTime;
+    private List<Integer> voters = List.of(1, 2, 3);
     private final GroupClock clock =
-            new GroupClock(() -> own + passed, () -> passed * 1_000_000, () -> List.of(1, 2, 3), () -> groupTime);
+            new GroupClock(() -> own + passed, () -> passed * 1_000_000, () -> voters, () -> groupTime);
 
     @ParameterizedTest
     @CsvSource({
@@ -90,6 +91,30 @@ class GroupClockTest {
         assertThat(dated.getTimeMs()).isGreaterThan(3_650_000);
         assertThat(dated.getTimeMs() - dated.getTimeAheadMs()).isEqualTo(61_000);
         assertThat(clock.date(Batch.newBuilder().setFormat(7)).getTimeAheadMs()).isZero();
+    }
+
+    @Test
+    void twoWrongClocksOfFiveDoNotCountEvenIfFewOthersHaveBeenHeard() {
+        voters = List.of(1, 2, 3, 4, 5);
+        own = 9_000_000;
+        clock.hear(2, 9_000_000);
+        assertThat(clock.isKnown()).isFalse();
+
+        clock.hear(3, 50_000);
+
+        assertThat(clock.isKnown()).isTrue();
+        assertThat(logAfter(0)).isEqualTo(50_000);
+    }
+
+    @Test
+    void aLeapOfTheSteadyClockAloneMovesNoTime() {
+        own = 50_000;
+        clock.hear(2, 50_000);
+        clock.hear(3, 50_000);
+        logAfter(0);
+        own -= 3_600_000;
+
+        assertThat(logAfter(3_601_000)).isEqualTo(51_000);
     }
 
     private long logAfter(long millis) {

@@ -10,13 +10,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.RevocationLists;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.CloseKey;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.RevocationList;
 import dev.tallowpay.store.api.v4.Revocations;
 import dev.tallowpay.store.api.v4.RevocationsQuery;
+import dev.tallowpay.store.api.v4.Warrant;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,6 +93,33 @@ class RevokedTokensTest {
             Collections.shuffle(times, new Random(order));
         }
         assertThat(made).hasSize(1);
+    }
+
+    @Test
+    void untilFormat8ALeaderLeavesWarrantsOutAndAFullListHoldsForItsWholeSlot(@TempDir Path dir) throws IOException {
+        try (Replica shard = new Replica(dir, 0, 1)) {
+            shard.stamp(KnownCommands.MARKET_FORMAT);
+            Stream.iterate(0, n -> n + 1)
+                    .map(n -> "shopper:n" + n)
+                    .filter(subject -> Placement.slotOf(subject) == Placement.slotOf(ANN))
+                    .limit(RevocationLists.MOST_SUBJECTS + 1)
+                    .forEach(subject -> shard.ask(
+                            write("operator:o", subject, Write.newBuilder().setRevoke(party(subject)))));
+            Request close = write(
+                    ANN,
+                    "c",
+                    Write.newBuilder()
+                            .setCloseKey(CloseKey.getDefaultInstance())
+                            .setWarrant(Warrant.getDefaultInstance()));
+
+            assertThat(shard.state().format()).isEqualTo(KnownCommands.MARKET_FORMAT);
+            assertThat(KnownCommands.OF_THIS_BUILD.unknownIn(shard.prepare(close), KnownCommands.MARKET_FORMAT))
+                    .isEmpty();
+            assertThat(hasArrived(shard, 1)).isTrue();
+
+            shard.stamp(KnownCommands.WARRANT_FORMAT);
+            assertThat(shard.ask(close).getRejection().getReason()).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
+        }
     }
 
     /** The lists are stored, so this never changes. */

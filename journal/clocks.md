@@ -1,0 +1,22 @@
+# Offers, revocations and wrong clocks
+
+**The problem.** An offer was dated by a gateway's clock, and judged by a shard's time. That time never goes back and spreads from shard to shard, so three seconds of a wrong clock declined every offer for two hours, and a slow gateway made offers that had expired.
+
+| Option | Verdict |
+|---|---|
+| Date offers by the shard's time | They then last twice as long while that is ahead, and it does nothing for revocations, which meet an issuer's clock. |
+| Let the time go back | Cuts, feeds and reservations' ids rest on its order. |
+| Count in log time | It stands still while a group is down, and means nothing after a move. |
+| **Log the clock beside the time** | One number, which is 0 and takes no byte unless the time is ahead. |
+
+- Offers and revocations go by that clock. A gateway hears each shard's with the revocations, and dates an offer by its shopper's. So the two ends of an offer are one clock's.
+- An unfunded order expires as a hold does, by its merchant's time. Its end is moved by as much as the shopper's shard is ahead.
+- A replica takes a step only after 10.5 s. So a short one ends no hold and misdates nothing, and a true one is in force within 15 s. A steady clock that leaps while the wall clock goes on is no step.
+- The group's clock is what a majority of all voters have reached. The median of those that had been heard let two wrong clocks of five win at a start.
+
+## What cannot be had
+
+A group that starts with most clocks an hour ahead sees just what one sees that was down for an hour. A hold must end in the second case, so it ends in the first. A step that lasts is likewise the same as a correction.
+The time that results also spreads to the other shards, and ends their holds. Giving holds each shard's own clock would confine that, and was not tried.
+
+A token's `exp` is still judged by its gateway's clock, and its `iat` is its issuer's word.

@@ -28,6 +28,10 @@ With deterministic applying, two replicas are wrong alike if one was copied from
 
 The price is that a difference which is found within a scan of a rebuild stops the shard until the log has decided. Before, one replica was outvoted, perhaps the right one.
 
+## The archive's base
+
+A leader that was wrong may have shipped a base, which a restore would then start from. So once a difference has ended, the leader ships another, unless the last one is from before the replicas last agreed. Making each base wait for a scan would have been exact, but leaves a new archive without one for half a minute or more.
+
 ## What digests cover
 
 From format 8, a part of its own has the group's record and all rows that belong to no owner, but for a short list of what each replica keeps for itself. So new state counts without a line of code. Replicas of 0.6.0 never see that part, since they cannot run in format 8.

@@ -45,4 +45,9 @@ public interface BackupSource {
 
     /** Writes a checkpoint into a new folder, and holds up no request for it. */
     Point checkpoint(Path folder) throws IOException, InterruptedException;
+
+    /** Whether a replica that has since been outvoted may already have been wrong at this entry. It may have made a base then. */
+    default boolean mayHaveBeenWrongAt(long index) {
+        return false;
+    }
 }

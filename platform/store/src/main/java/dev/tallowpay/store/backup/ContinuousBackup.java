@@ -155,12 +155,14 @@ public final class ContinuousBackup implements AutoCloseable {
             }
         }
         Shipping now = shipping;
+        Optional<BaseName> suspect = baseDue.last().filter(base -> source.mayHaveBeenWrongAt(base.index()));
         if (now != null
                 && isCurrent(now)
                 && (unmendedDamage().isPresent()
+                        || suspect.isPresent()
                         || baseDue.isReachedBy(now.log().end()))) {
             BackgroundThreads.confineCaller(Tier.STORE);
-            baseDue = now.bases().shipIfDue(now.log().end(), damage.map(Damage::base));
+            baseDue = now.bases().shipIfDue(now.log().end(), suspect.or(() -> damage.map(Damage::base)));
             new Retention(now.objects(), archive.settings().orElseThrow().keepDays())
                     .enforce(Math.min(now.log().end().timeMs(), System.currentTimeMillis()));
         }

@@ -14,10 +14,16 @@ import java.util.Optional;
  *
  * @param outvoted a digest of its own against which a majority agrees. It must give up its state
  * @param disputed one that another voter contradicts, and that no majority decides
+ * @param opposed whether any other voter contradicts it
  * @param upheld those that a majority shares
  * @param confirmedIndex of the latest scan, if every other voter found the same; else 0
  */
-public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List<Digest> upheld, long confirmedIndex) {
+public record Verdict(
+        Optional<Digest> outvoted,
+        Optional<Digest> disputed,
+        boolean opposed,
+        List<Digest> upheld,
+        long confirmedIndex) {
     /**
      * Judges by the digests that two replicas have both taken.
      *
@@ -57,6 +63,7 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List
                         .filter(digest -> unitedAgainst(digest, originals(others)) >= majority)
                         .findFirst(),
                 contradicted.stream().filter(digest -> !upheld.contains(digest)).findFirst(),
+                !opponents.isEmpty(),
                 upheld,
                 confirmed ? scanned.getFirst().getIndex() : 0);
     }

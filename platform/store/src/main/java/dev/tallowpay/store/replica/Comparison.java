@@ -24,6 +24,9 @@ final class Comparison {
     /** Half a second. */
     private static final int STEP_TICKS = 10;
 
+    /** The entries after one index and through another. */
+    private record Stretch(long after, long through) {}
+
     private final Raft raft;
     private final Peers peers;
     private final Applier applier;
@@ -39,6 +42,10 @@ final class Comparison {
     private final Dispute dispute;
     private final Arbitration arbitration;
     private int replacements;
+    private boolean opposed;
+
+    /** From the last agreement before the latest difference, until that had ended. */
+    private volatile Stretch differed = new Stretch(0, 0);
 
     Comparison(
             Raft raft,
@@ -89,6 +96,10 @@ final class Comparison {
 
     /** @param ofState what {@link Applier#replacements} gave before the verdict's reports were taken */
     private void act(Verdict verdict, int ofState) {
+        if (opposed && !verdict.opposed()) {
+            differed = new Stretch(confirmedIndex, applier.progress().applied().index());
+        }
+        opposed = verdict.opposed();
         confirmedIndex = Math.max(confirmedIndex, verdict.confirmedIndex());
         verdict.outvoted().ifPresent(applier::outvote);
         dispute.follow(verdict, ofState != replacements || applier.isOutvoted());
@@ -99,6 +110,14 @@ final class Comparison {
                         open -> arbitration.pursue(
                                 clock.nanos(), confirmedIndex > 0 ? confirmedIndex : open.getIndex()),
                         () -> arbitration.rest(clock.nanos()));
+    }
+
+    /** For any thread. False until a checkpoint that is taken now would be later. */
+    boolean mayHaveBeenWrongAt(long index) {
+        Stretch latest = differed;
+        return index > latest.after()
+                && index <= latest.through()
+                && applier.progress().applied().index() > latest.through();
     }
 
     boolean disputed() {

@@ -207,6 +207,7 @@ final class ReplicaParts {
                 watermark,
                 new ViewLog(group, raft, intake, gate),
                 backupLag,
+                comparison::mayHaveBeenWrongAt,
                 turns::post);
         backup = new ContinuousBackup(shipped, archive, folder, backupLag, node.metrics());
         archiver = new Archiver(archive, archiving, backup::seesLeadersLog, folder.dir(), node.metrics());

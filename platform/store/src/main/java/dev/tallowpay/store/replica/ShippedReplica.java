@@ -20,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /** A replica, as its {@link ContinuousBackup} sees it. */
 final class ShippedReplica implements BackupSource {
@@ -38,6 +39,7 @@ final class ShippedReplica implements BackupSource {
     private final Executor loop;
     private final ViewLog views;
     private final BackupLag lag;
+    private final LongPredicate suspect;
 
     private volatile boolean leads;
     private volatile long leadingTerm;
@@ -59,7 +61,9 @@ final class ShippedReplica implements BackupSource {
             Watermark watermark,
             ViewLog views,
             BackupLag lag,
+            LongPredicate suspect,
             Executor loop) {
+        this.suspect = suspect;
         this.views = views;
         this.lag = lag;
         this.marks = marks;
@@ -132,6 +136,11 @@ final class ShippedReplica implements BackupSource {
             requireArchivedMark();
             marks.add(own);
         }
+    }
+
+    @Override
+    public boolean mayHaveBeenWrongAt(long index) {
+        return suspect.test(index);
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -118,6 +119,50 @@ class ComparisonTest {
 
         shard.replicas().forEach(replica -> replica.beforeState = _ -> {});
         shard.allowElections();
+        assertAllAreBack();
+    }
+
+    /** The manual's last resort. */
+    @Test
+    void withoutAnArchiveOrAWholeLogTheOperatorChoosesAState() throws IOException {
+        outgrowTheLogs();
+        writeAndStop();
+        Plants.forgetKey(state(0), "shopper:ada", "k0");
+        Plants.forgetKey(state(1), "shopper:ada", "k1");
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+        compareUntil(() ->
+                shard.replicas().stream().allMatch(replica -> replica.status().containsKey("disputed")));
+
+        for (int seat : List.of(0, 1)) {
+            replica(seat).stop();
+            Files.createFile(StateFiles.live(state(seat)).resolve("outvoted"));
+        }
+        List.of(replica(0), replica(1)).forEach(shard::restart);
+
+        assertAllAreBack();
+    }
+
+    @Test
+    void aBaseThatAWrongReplicaMayHaveMadeIsFollowedByAnother(@TempDir Path archive) throws IOException {
+        writeAndStop();
+        Plants.forgetKey(state(0), "shopper:ada", "k0");
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+        shard.archiveIn(archive);
+        Callable<Long> bases = () -> {
+            try (Stream<Path> all = Files.walk(archive.resolve("0000000000000001/0/bases"))) {
+                return all.filter(file ->
+                                Files.isRegularFile(file) && !file.toFile().isHidden())
+                        .count();
+            }
+        };
+        eventually().ignoreExceptions().until(bases, count -> count > 0);
+
+        compareUntil(() -> replica(0).status().containsKey("outvoted"));
+
+        eventually().ignoreExceptions().until(bases, count -> count > 1);
+    }
+
+    private void assertAllAreBack() {
         eventually()
                 .until(() -> shard.replicas().stream()
                         .allMatch(replica -> !replica.status().containsKey("disputed")
@@ -142,14 +187,12 @@ class ComparisonTest {
                 });
     }
 
-    /** A scan makes each replica flush, so that it can cut its log. */
+    /** It writes over 22 KB. A scan makes each replica flush, so that it can cut its log to 16 files of 1 KiB. */
     private void outgrowTheLogs() {
         for (int i = 0; i < 300; i++) {
             shard.ask(addToCart("shopper:" + i, "filler", "tea"));
         }
-        long whole = (Long) shard.leader().status("log_bytes");
-        compareUntil(() ->
-                shard.replicas().stream().allMatch(replica -> (Long) replica.status("log_bytes") < whole * 3 / 4));
+        compareUntil(() -> shard.replicas().stream().allMatch(replica -> (Long) replica.status("log_bytes") < 20_000));
     }
 
     private void writeAndStop() {

@@ -49,6 +49,7 @@ public final class Parts {
     public final RevokedTokens revoked;
     public final OpenHolds openHolds;
     public final Losses losses;
+    public final UnfundedOrders unfunded;
     public final Recall recall;
     public final Past past;
     public final Keys keys;
@@ -104,7 +105,8 @@ public final class Parts {
         losses = new Losses(rows, table, holdings, step);
         openHolds = new OpenHolds(rows, table, holdings, record, reprieves, losses);
 
-        Postings postings = new Postings(accounts, recent, effects, step, load);
+        unfunded = new UnfundedOrders(rows, step);
+        Postings postings = new Postings(accounts, recent, effects, step, load, unfunded);
         fees = new OwedFees(table, record);
         notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new Scratch());
         fences = new Fences(rows, notices, record);

@@ -10,7 +10,8 @@ import dev.tallowpay.store.rows.Accounts;
 import org.jspecify.annotations.Nullable;
 
 /** The only way in which money changes: an entry in an owner's history, and its account after that. */
-public record Postings(Accounts accounts, RecentHistory recent, Effects effects, Step step, SlotLoad load) {
+public record Postings(
+        Accounts accounts, RecentHistory recent, Effects effects, Step step, SlotLoad load, UnfundedOrders unfunded) {
     /** Makes the owner's account the current one, and returns what it can spend. */
     long seek(Owner owner) {
         accounts.seek(owner.key(), owner.hash(), step.openingCredit());
@@ -28,5 +29,6 @@ public record Postings(Accounts accounts, RecentHistory recent, Effects effects,
         effects.add(owner.shortHash(), accounts.amount() + 31 * accounts.held(), sequence);
         load.count(owner.key());
         recent.addEntry(owner.key(), sequence, keySerial, entry);
+        unfunded.note(owner.key(), sequence, entry, keySerial != null);
     }
 }

@@ -56,6 +56,9 @@ public final class KnownCommands {
     /** From this one on, units that return to a full shelf are dropped. */
     public static final int FULL_SHELF_FORMAT = 8;
 
+    /** From this one on, a shopper's unfunded card order is also a row. */
+    public static final int UNFUNDED_FORMAT = 8;
+
     /** From this one on, slots take along their group's grace and its fence for all reservations. */
     public static final int BINDINGS_FORMAT = 8;
 

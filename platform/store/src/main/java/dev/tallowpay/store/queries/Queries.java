@@ -196,7 +196,7 @@ public final class Queries {
         if (party.hasShopper() && party.getShopper().equals(id.getShopper())) {
             answer.addAllOtherSellers(parts.losses.sellersOf(id));
         }
-        SealedOrder order = parts.past.order(party, id);
+        SealedOrder order = orderOf(party, id);
         Event sale = order.sale();
         if (sale == null) {
             return answer.mergeFrom(Answers.rejected(Rejection.Reason.UNKNOWN_ORDER))
@@ -214,6 +214,17 @@ public final class Queries {
             return parts.revoked.has(owner, credit.getRevokedBeforeS());
         }
         return parts.past.hasCredit(party, credit);
+    }
+
+    private SealedOrder orderOf(Party party, OrderId id) {
+        try {
+            return parts.past.order(party, id);
+        } catch (NotInMemory e) {
+            if (e.needsArchive() && party.equals(Names.shopper(id.getShopper()))) {
+                return parts.unfunded.find(Parties.keyOf(party), id.getSerial()).orElseThrow(() -> e);
+            }
+            throw e;
+        }
     }
 
     private static KeyStatus statusOf(SettledKey settled) {

@@ -63,6 +63,26 @@ class ArchivedHoldsTest {
                 .isInstanceOf(UncheckedIOException.class);
     }
 
+    /** The ledger reads the shopper's copy first, to learn the merchant. */
+    @Test
+    void aCardOrderIsReadAndFundedWithoutItsSale() throws IOException {
+        tickAt(0);
+        replica.ask(Build.offered(
+                Build.transfer(SHOPPER, "a", MERCHANT, 7),
+                0,
+                terms -> terms.setCard(true).setExpiresMs(START_MS + HOLD_MS)));
+        Request read = Build.query(Build.about(SHOPPER).setOrder(Build.order(SHOPPER, "a")));
+        Answer unfunded = replica.ask(read);
+        replica.archiveAll();
+
+        assertThat(replica.readFromMemory(read).answer()).isEqualTo(unfunded);
+        Request funding = Build.fund(MERCHANT, "operator:o", "f", Build.order(SHOPPER, "a"));
+        assertThat(replica.asLeader(funding).getDecision().hasApplied()).isTrue();
+        assertThatThrownBy(() -> replica.readFromMemory(read))
+                .as("it is no longer taken for unfunded")
+                .isInstanceOf(UncheckedIOException.class);
+    }
+
     @Test
     void aHoldThatEndsAfterTheLeadersLookHasEnded() throws IOException {
         tickAt(0);

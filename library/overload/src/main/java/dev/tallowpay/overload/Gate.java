@@ -1,5 +1,6 @@
 package dev.tallowpay.overload;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gate {
     private static final int STALL_EVIDENCE = 8;
+    private static final long LULL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Clock clock;
     private final ConcurrencyLimit limit;
@@ -20,6 +22,7 @@ public final class Gate {
     private final @Nullable StallGroup group;
     private final StallGroup.@Nullable Path inGroup;
     private int inFlight;
+    private long lastEndedAt;
     private boolean inStall;
     private boolean goneInStall;
 
@@ -101,6 +104,10 @@ public final class Gate {
     }
 
     private Admission.@Nullable Refusal shutAt(long now, boolean probe) {
+        if (mayBeSlow && inFlight == 0 && now - lastEndedAt > LULL_NANOS) {
+            // Nobody has probed, and no queue would keep the calls that an old stall turns away.
+            endSilence(now);
+        }
         inStall |= stall.stalled(now);
         if (group != null && group.stalled(now)) {
             inStall = true;
@@ -137,14 +144,9 @@ public final class Gate {
         }
         permit.ended = true;
         long now = clock.nanos();
+        lastEndedAt = now;
         if (alive) {
-            stall.progressed();
-            if (group != null) {
-                group.progressed();
-            }
-            if (inStall) {
-                reopen(now);
-            }
+            endSilence(now);
         }
         if (permit.epoch != epoch) {
             if (permit.epoch == untimedEpoch && queuedNanos >= 0) {
@@ -168,6 +170,16 @@ public final class Gate {
             }
         } else if (!alive && !inStall) {
             limit.unanswered(now, permit.claim.weight(), now - permit.startedAt);
+        }
+    }
+
+    private void endSilence(long now) {
+        stall.progressed();
+        if (group != null) {
+            group.progressed();
+        }
+        if (inStall) {
+            reopen(now);
         }
     }
 

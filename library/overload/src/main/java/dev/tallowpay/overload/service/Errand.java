@@ -18,7 +18,7 @@ public final class Errand {
     private final Clock clock;
     private final @Nullable Deadline deadline;
     private final boolean retry;
-    private final boolean probe;
+    private volatile boolean probe;
     private volatile boolean marking = true;
     private volatile Reach reach = () -> () -> true;
     private volatile @Nullable Class<? extends Throwable> ownTimeout;
@@ -114,6 +114,11 @@ public final class Errand {
 
     boolean probe() {
         return marking && probe;
+    }
+
+    /** Its other calls must pass too: a handler that is refused one may cancel the probe. */
+    void becomeProbe() {
+        probe = true;
     }
 
     void endMarks() {

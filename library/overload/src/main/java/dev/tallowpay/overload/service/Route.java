@@ -45,6 +45,9 @@ public final class Route {
         if (admission instanceof Gate.Permit permit) {
             counts.admitted(errand != null && errand.repeats());
             note(errand, false);
+            if (errand != null && permit.probe()) {
+                errand.becomeProbe();
+            }
             return new Trip(errand, permit);
         }
         Trouble trouble = Trouble.of(admission);

@@ -239,6 +239,47 @@ class DoorTest {
     }
 
     /** Until its first slow answer, a service that has only slowed looks stalled. */
+    /** A handler that is refused one call cancels the others, so a probe alone would never be answered. */
+    @Test
+    void aRequestThatProbesARouteMayMakeAllItsCalls() throws UnansweredException {
+        Route route = routeWhoseCallsHaveTimedOut();
+        var door = new Door(Position.EDGE, clock);
+        Errand probing = admitted(door, Map.of()).errand();
+        Errand other = admitted(door, Map.of()).errand();
+
+        route.leave(probing);
+        Route.Trip sibling = route.leave(probing);
+        assertThatThrownBy(() -> route.leave(other)).hasMessageContaining("stalled");
+
+        sibling.replied(null, name -> null);
+        route.leave(other);
+    }
+
+    @Test
+    void aRouteKnowsNothingOfAStallAfterALull() throws UnansweredException {
+        Route route = routeWhoseCallsHaveTimedOut();
+        route.leave(null).failed();
+        assertThatThrownBy(() -> route.leave(null)).hasMessageContaining("stalled");
+
+        now += 20_000 * MILLI;
+
+        for (int call = 0; call < 50; call++) {
+            route.leave(null);
+        }
+    }
+
+    private Route routeWhoseCallsHaveTimedOut() throws UnansweredException {
+        var route = new Route("pricing", clock);
+        for (int call = 0; call < 32; call++) {
+            route.leave(null).failed();
+            now += MILLI;
+        }
+        now += 90 * MILLI;
+        route.leave(null).failed();
+        now += 90 * MILLI;
+        return route;
+    }
+
     @Test
     void aRouteTakesNoFewerThan32CallsForAStall() throws UnansweredException {
         var route = new Route("ledger", clock);

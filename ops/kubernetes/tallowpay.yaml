@@ -21,6 +21,25 @@ spec:
   ports:
     - {name: https, port: 443, targetPort: https}
 ---
+# Only the gateways' port is open to all. The admin ports have no TLS and ask for no token.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: tallowpay
+spec:
+  podSelector:
+    matchLabels: {app.kubernetes.io/name: tallowpay}
+  policyTypes: [Ingress]
+  ingress:
+    - ports:
+        - {port: https}
+    - from:
+        - podSelector:
+            matchLabels: {app.kubernetes.io/name: tallowpay}
+        # Add a namespaceSelector to this entry if Prometheus runs in another namespace.
+        - podSelector:
+            matchLabels: {app.kubernetes.io/name: prometheus}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

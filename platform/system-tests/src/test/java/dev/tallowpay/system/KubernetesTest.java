@@ -9,6 +9,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import io.fabric8.kubernetes.api.model.Service;
 import io.fabric8.kubernetes.api.model.apps.StatefulSet;
+import io.fabric8.kubernetes.api.model.networking.v1.NetworkPolicy;
 import io.fabric8.kubernetes.api.model.policy.v1.PodDisruptionBudget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +53,27 @@ class KubernetesTest {
 
         String misspelt = Files.readString(Manifests.FILE).replace("readOnly:", "readonly:");
         assertThatThrownBy(() -> Manifests.read(misspelt, StatefulSet.class)).hasMessageContaining("readonly");
+    }
+
+    @Test
+    void onlyTheGatewaysPortIsOpenToEveryPod() throws IOException {
+        var policy = Manifests.shipped(NetworkPolicy.class).getFirst().getSpec();
+
+        assertThat(policy.getPodSelector())
+                .isEqualTo(Manifests.shipped(StatefulSet.class)
+                        .getFirst()
+                        .getSpec()
+                        .getSelector());
+        assertThat(policy.getIngress())
+                .filteredOn(rule -> rule.getFrom().isEmpty())
+                .singleElement()
+                .satisfies(rule -> assertThat(rule.getPorts())
+                        .extracting(port -> port.getPort().getStrVal())
+                        .containsExactly("https"));
+        assertThat(policy.getIngress())
+                .flatMap(rule -> rule.getFrom())
+                .extracting(peer -> peer.getPodSelector())
+                .contains(policy.getPodSelector());
     }
 
     @Test

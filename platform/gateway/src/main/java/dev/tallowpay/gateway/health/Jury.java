@@ -163,8 +163,12 @@ final class Jury {
     private void convict(long now) {
         int all = cases.size();
         long unheard = cases.stream().filter(each -> !each.heard(now)).count();
-        long unfit = cases.stream().filter(each -> each.verdict != null).count();
         int zone = Math.min(Math.ceilDiv(all, 3), (all - 1) / 2);
+        if (unheard > zone) {
+            // The reports of a cut do not stop at one instant.
+            cases.stream().filter(each -> each.verdict == Ailment.UNHEARD).forEach(each -> each.verdict = null);
+        }
+        long unfit = cases.stream().filter(each -> each.verdict != null).count();
         List<Case> due = cases.stream()
                 .filter(each ->
                         each.verdict == null && each.sign != null && now - each.signSince >= each.sign.onsetNanos)

@@ -132,6 +132,16 @@ class JuryTest {
     }
 
     @Test
+    void norDoesItKeepBlamingThoseWhoseReportsStoppedFirst() {
+        silent[1] = true;
+        pass(0.2);
+        Arrays.fill(silent, 1, 9, true);
+        pass(1);
+
+        assertThat(pass(10)).isEmpty();
+    }
+
+    @Test
     void itsOwnPauseIsNoFaultOfThoseWhomItReadsLast() {
         now += 50 * TICK;
         silent[3] = true;

@@ -70,7 +70,12 @@ public final class Gate {
      *
      * @param probe whether a gate further up sent this call as its probe; it then passes a stall here too
      */
-    public synchronized Admission enter(Claim claim, boolean probe) {
+    public Admission enter(Claim claim, boolean probe) {
+        return enter(claim, probe, null);
+    }
+
+    /** The same. A call whose deadline is too near to wait for an answer says nothing of the dependency by getting none. */
+    public synchronized Admission enter(Claim claim, boolean probe, @Nullable Deadline deadline) {
         long now = clock.nanos();
         Admission.Refusal shut = shutAt(now, probe);
         if (shut == Admission.Refusal.STALLED) {
@@ -83,13 +88,19 @@ public final class Gate {
         if (shut != null) {
             return refuseAsFull(now);
         }
-        stall.sent(now);
-        if (inGroup != null) {
-            inGroup.sent(now);
+        // Services' usual deadlines can be shorter than the patience, and must still show a stall.
+        boolean hurried = !inStall
+                && deadline != null
+                && deadline.remainingNanos(now) < (mayBeSlow ? stall.usualLatencyNanos() : stall.patienceNanos());
+        if (!hurried) {
+            stall.sent(now);
+            if (inGroup != null) {
+                inGroup.sent(now);
+            }
         }
         inFlight += claim.weight();
         fairShare.add(claim, heavy, 1);
-        return new Permit(claim, heavy, now, epoch, inStall);
+        return new Permit(claim, heavy, now, epoch, inStall, hurried);
     }
 
     /**
@@ -168,7 +179,7 @@ public final class Gate {
                 limit.inFlight(fairShare.lightInFlight());
                 limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
             }
-        } else if (!alive && !inStall) {
+        } else if (!alive && !inStall && !permit.hurried) {
             limit.unanswered(now, permit.claim.weight(), now - permit.startedAt);
         }
     }
@@ -211,14 +222,16 @@ public final class Gate {
         private final long startedAt;
         private final int epoch;
         private final boolean probe;
+        private final boolean hurried;
         private boolean ended;
 
-        private Permit(Claim claim, boolean heavy, long startedAt, int epoch, boolean probe) {
+        private Permit(Claim claim, boolean heavy, long startedAt, int epoch, boolean probe, boolean hurried) {
             this.claim = claim;
             this.heavy = heavy;
             this.startedAt = startedAt;
             this.epoch = epoch;
             this.probe = probe;
+            this.hurried = hurried;
         }
 
         /** Whether the path is stalled, and this call was let through to see if it still is. */

@@ -61,7 +61,15 @@ final class StallDetector {
             unansweredSince = now;
         }
         lookedAt = now;
-        return unanswered >= evidence && now - unansweredSince > Math.max(PATIENCE_NANOS, 2 * usualLatencyNanos);
+        return unanswered >= evidence && now - unansweredSince > patienceNanos();
+    }
+
+    long patienceNanos() {
+        return Math.max(PATIENCE_NANOS, 2 * usualLatencyNanos);
+    }
+
+    long usualLatencyNanos() {
+        return usualLatencyNanos;
     }
 
     /** Probes go by the clock, so a lost one is followed by another. */

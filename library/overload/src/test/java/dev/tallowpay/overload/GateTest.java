@@ -2,6 +2,7 @@ package dev.tallowpay.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,19 @@ class GateTest {
             enter(1);
             assertThat(gate.stalled()).isEqualTo(call == 8);
         }
+    }
+
+    @Test
+    void callsThatDieOfTheirOwnShortDeadlinesAreNoStallAndNoQueue() {
+        double limit = gate.limit();
+        for (int call = 1; call <= 500; call++) {
+            var hurried = (Gate.Permit) gate.enter(Claim.ANONYMOUS, false, Deadline.after(Duration.ofMillis(8), time));
+            time.runUntil(0.008 * call);
+            hurried.failed();
+        }
+
+        assertThat(enter(5)).hasOnlyElementsOfType(Gate.Permit.class);
+        assertThat(gate.limit()).isEqualTo(limit);
     }
 
     @Test

@@ -17,7 +17,8 @@ record GatedRoute(Gate gate, Service wire, boolean atEdge) implements Service {
 
     @Override
     public void call(Call call, Consumer<Reply> done) {
-        switch (gate.enter(call.context().claim(), call.context().probe())) {
+        switch (gate.enter(
+                call.context().claim(), call.context().probe(), call.context().deadline())) {
             case Gate.Permit permit -> send(call, permit, done);
             case Admission.Refusal refusal -> done.accept(replyTo(refusal));
         }

@@ -69,7 +69,7 @@ public final class Door {
         if (!(decision instanceof Desk.Pass pass)) {
             return refuse(Trouble.OVERLOADED, ((Desk.OverBudget) decision).hint(), request, queuedNanos);
         }
-        Admission admission = handlers.enter(request.claim(), pass.probe());
+        Admission admission = handlers.enter(request.claim(), pass.probe(), deadlineOf(request));
         if (!(admission instanceof Gate.Permit permit)) {
             Reason reason = Reason.valueOf(((Admission.Refusal) admission).name());
             return refuse(Trouble.of(admission), pass.refused(reason), request, queuedNanos);

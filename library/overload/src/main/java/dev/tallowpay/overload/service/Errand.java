@@ -77,6 +77,11 @@ public final class Errand {
         return () -> CURRENT.set(outer);
     }
 
+    @Nullable
+    Deadline deadline() {
+        return deadline;
+    }
+
     void confine(Reach to) {
         reach = to;
     }

@@ -41,7 +41,9 @@ public final class Route {
         if (errand != null && errand.timeLeft().filter(Duration::isZero).isPresent()) {
             throw refusal(errand, Trouble.EXPIRED, "the deadline has passed");
         }
-        Admission admission = gate.enter(Claim.ANONYMOUS, errand != null && errand.probe());
+        Admission admission = errand == null
+                ? gate.enter(Claim.ANONYMOUS, false)
+                : gate.enter(Claim.ANONYMOUS, errand.probe(), errand.deadline());
         if (admission instanceof Gate.Permit permit) {
             counts.admitted(errand != null && errand.repeats());
             note(errand, false);

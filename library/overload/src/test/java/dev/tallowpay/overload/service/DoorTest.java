@@ -238,7 +238,6 @@ class DoorTest {
         assertThat(route.leave(null)).isNotNull();
     }
 
-    /** Until its first slow answer, a service that has only slowed looks stalled. */
     /** A handler that is refused one call cancels the others, so a probe alone would never be answered. */
     @Test
     void aRequestThatProbesARouteMayMakeAllItsCalls() throws UnansweredException {
@@ -280,6 +279,24 @@ class DoorTest {
         return route;
     }
 
+    @Test
+    void callsThatLeaveBeforeAnyAnswerCouldComeShutNoDoor() {
+        var door = new Door(Position.INNER, clock);
+        for (int call = 0; call < 100; call++) {
+            Stay.Admitted usual = admitted(door, Map.of());
+            now += 100 * MILLI;
+            usual.answered();
+        }
+
+        for (int call = 0; call < 200; call++) {
+            admitted(door, Map.of("Deadline-Ms", "80")).abandoned();
+            now += 5 * MILLI;
+        }
+
+        assertThat(door.enter(request(Map.of()), 0)).isInstanceOf(Stay.Admitted.class);
+    }
+
+    /** Until its first slow answer, a service that has only slowed looks stalled. */
     @Test
     void aRouteTakesNoFewerThan32CallsForAStall() throws UnansweredException {
         var route = new Route("ledger", clock);

@@ -106,12 +106,20 @@ public final class FeedTracks {
         put(taker.build());
     }
 
-    public void backTo(long timeMs, int group) {
-        long fromMs = Math.max(sinceMs, timeMs);
+    /**
+     * For a group that is gone, and whose witness is still there. That shows what the reader has had to be whole, unless the group
+     * has had a loss meanwhile which the witness cannot see. The slots' new holders know of any.
+     */
+    public void inherit(int group) {
+        FeedTrack track = of(group);
+        long arrivedMs = track.getArrived().getTimeMs();
+        long postedMs = track.getWitness().getPostedMs();
+        long fromMs = Math.max(sinceMs, Math.max(arrivedMs, postedMs));
+        long doubtedMs = track.getWitness().getTied() || arrivedMs > postedMs ? Long.MAX_VALUE : postedMs;
         put(with(
-                of(group),
-                strandsOf(of(group)).stream()
-                        .map(strand -> strand.backTo(fromMs))
+                track,
+                strandsOf(track).stream()
+                        .map(strand -> strand.backTo(fromMs).doubtedUntil(doubtedMs))
                         .toList()));
     }
 

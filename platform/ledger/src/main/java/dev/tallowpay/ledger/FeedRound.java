@@ -115,8 +115,7 @@ final class FeedRound {
     /** The group was removed, or is younger than a restore. Its log cannot be asked, so it is taken for one that has lost its end. */
     private void inherit(FeedTrack track) {
         Runnable passOn = () -> {
-            tracks.backTo(
-                    Math.max(track.getArrived().getTimeMs(), track.getWitness().getPostedMs()), track.getGroup());
+            tracks.inherit(track.getGroup());
             handovers.takeGone(track.getGroup());
         };
         if (!track.hasWitness()) {
@@ -188,7 +187,10 @@ final class FeedRound {
                 .setMore(more || failure != null)
                 .build();
         if (cursorIsLost || handovers.cursorIsLost()) {
-            exchange.answer(Rejection.Reason.UNKNOWN_CURSOR);
+            exchange.answer(Response.newBuilder()
+                    .setRejection(Rejection.newBuilder()
+                            .setReason(Rejection.Reason.UNKNOWN_CURSOR)
+                            .setSubject("feed")));
         } else if (failure != null && events.isEmpty() && !more) {
             failure.run();
         } else if (slice.getNext().getSerializedSize() > Limits.MAX_FEED_CURSOR_BYTES) {

@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,16 +51,24 @@ class AfterALossTest extends Shop {
     }
 
     @Test
-    void norDoesAnEarlierOneWithItsVersionStandForANewOne() throws IOException {
+    void aRefundThatOnlyItsMerchantHasLostIsNotPaidAgain() throws IOException {
         String order = place(buyTea("k", 10, 1_000));
         settle();
         Shard.Rollback copy = merchants.copyTo(folder.resolve("copy"));
-        assertThat(isLost(Calls.refund(merchant, "forgotten", order, 1))).isFalse();
-        lose(merchants, copy);
-        long before = world.balance(shopper);
+        Request.Builder refund = Calls.refund(merchant, "forgotten", order, 400);
+        assertThat(isLost(refund)).isFalse();
+        long refunded = world.balance(shopper);
+        copy.run();
+        AcceptedLosses.accept(world, merchants);
+        assertThat(rejection(refund)).isEqualTo(Rejection.Reason.HISTORY_LOST);
+        assertThat(AcceptedLosses.reconcile(world, folder)).isEmpty();
 
-        assertThat(isLost(Calls.refund(merchant, "new", order, 400))).isFalse();
-        assertThat(world.balance(shopper)).isEqualTo(before + 400);
+        assertThat(world.ask(refund).getReplayed()).isTrue();
+        assertThat(isLost(refund)).isFalse();
+        assertThat(decline(Calls.refund(merchant, "more", order, 601)))
+                .isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        assertThat(world.balance(shopper)).isEqualTo(refunded);
+        assertThat(world.balance(merchant)).isEqualTo(600);
     }
 
     @ParameterizedTest

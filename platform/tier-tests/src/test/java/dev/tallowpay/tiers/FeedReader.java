@@ -10,6 +10,7 @@ import dev.tallowpay.domain.ReadFeed;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.EventDigests;
+import dev.tallowpay.store.api.FeedIds;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Strand;
 import dev.tallowpay.store.api.v4.Entry;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one part of the feed, and checks the order of what it gets. */
 final class FeedReader {
-    /** What an event's id spells, and its lines. */
+    /** An event in its place in one history. */
     record Seen(String merchant, long sequence, long digest, List<OrderLine> lines) {
         Seen(String merchant, long sequence, Entry entry) {
             this(merchant, sequence, EventDigests.of(entry), entry.getLinesList());
@@ -34,6 +35,7 @@ final class FeedReader {
     }
 
     final Set<Seen> seen = new HashSet<>();
+    final Set<String> ids = new HashSet<>();
     int repeats;
 
     private final BitSet slots;
@@ -65,6 +67,7 @@ final class FeedReader {
                 Trusted.parse(FeedEvents.parser(), page.getEvents()).getEventsList()) {
             String merchant = Party.MERCHANT.subject(event.getMerchant());
             assertThat(reads(merchant)).isTrue();
+            ids.add(FeedIds.of(event));
             merchantsByTime
                     .computeIfAbsent(
                             event.getEntry().getTimeMs() + event.getEntry().getTransitMs(), _ -> new HashSet<>())
@@ -99,6 +102,7 @@ final class FeedReader {
     void beginAgain() {
         cursor = null;
         seen.clear();
+        ids.clear();
         merchantsByTime.clear();
         forgetOrder();
     }

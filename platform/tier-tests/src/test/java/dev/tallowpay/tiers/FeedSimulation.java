@@ -188,6 +188,7 @@ final class FeedSimulation implements AutoCloseable {
         assertThat(judge.reader.seen.equals(truthOf(judge.reader)))
                 .as("all events, and no other")
                 .isTrue();
+        assertThat(judge.reader.ids).as("an id for each").hasSameSizeAs(judge.reader.seen);
     }
 
     /** A short loss is the harder one to tell, since the readers' latest events lie close to its beginning. */

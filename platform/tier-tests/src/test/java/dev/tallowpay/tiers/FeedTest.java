@@ -18,17 +18,21 @@ import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Events;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.MoveStep;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Reopen;
 import dev.tallowpay.store.api.v4.Seal;
+import dev.tallowpay.store.requests.TickRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -116,15 +120,64 @@ class FeedTest extends Shop {
         assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
     }
 
+    @Test
+    void soItIsOnceTheShardHasBeenRemoved(@TempDir Path dir) throws IOException {
+        loseTheSecondOfTwoSales(false, dir);
+        restore(List.of());
+        AcceptedLosses.accept(world, world.shards.get(1));
+        removeTheMerchantsShard();
+
+        assertRefusedBeforeTheEnd();
+    }
+
     /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test
-    void butNotWithinThatMillisecondOnceTheShardHasBeenRemoved(@TempDir Path dir) throws IOException {
-        loseTheSecondOfTwoSales(false, dir);
-        restore(List.of());
+    void butNotIfThatLossWasARestore(@TempDir Path dir) throws IOException {
+        List<Shard.Rollback> copies = new ArrayList<>();
+        sellTwiceInOneMillisecond(() -> copies.addAll(copyAll(dir)));
+        world.shards.get(1).clockAheadMs = 0;
         settle();
+        readToTheEnd();
+        restore(copies);
+        removeTheMerchantsShard();
+
+        assertThatCode(this::readToTheEnd).as("this known issue seems cured").doesNotThrowAnyException();
+    }
+
+    /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aCursorFromLostHistoryIsRefusedThoughBothItsEventsSurvive(@TempDir Path dir) throws IOException {
+        Shard shard = world.shards.get(1);
+        sellTwiceInOneMillisecond(() -> {});
+        Shard.Rollback copy = shard.copyTo(dir.resolve("copy"));
+        shard.clockAheadMs = 0;
+        settle();
+        readToTheEnd();
+        copy.run();
+        shard.elect();
+
+        assertThat(rejection(reader.request()))
+                .as("this known issue seems cured")
+                .isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    @Test
+    void aCursorThatHasReadSinceALossOutlivesItsShardsRemoval() throws IOException {
+        AcceptedLosses.accept(world, world.shards.get(1));
+        sellTwiceInOneMillisecond(() -> {});
+        world.shards.get(1).clockAheadMs = 0;
+        settle();
+        readToTheEnd();
+        removeTheMerchantsShard();
+
+        readToTheEnd();
+        assertThat(reader.seen).hasSize(2);
+    }
+
+    private void removeTheMerchantsShard() {
         Shard removed = world.shards.get(1);
-        removed.command(Command.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
         removed.give(Move.newBuilder()
                 .setSlots(removed.placement().slotsOf(1).toBytes())
                 .build());
@@ -133,14 +186,56 @@ class FeedTest extends Shop {
             world.time.pass(Duration.ofSeconds(1));
         }
         world.listShards(1);
-
-        assertThatCode(this::readToTheEnd).as("this known issue seems cured").doesNotThrowAnyException();
     }
 
-    /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
+    private void assertRefusedBeforeTheEnd() {
+        for (int pages = 0; pages < 5 && world.ask(reader.request()).hasFeed(); pages++) {
+            FeedSlice page = world.ask(reader.request()).getFeed();
+            assertThat(page.getMore()).isTrue();
+            reader.take(page);
+        }
+        assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
     @Test
-    void norIfASlotHasMovedAndWasThenGivenUp(@TempDir Path dir) throws IOException {
+    void aSaleThatIsDeliveredOrRestoredAgainKeepsItsId(@TempDir Path dir) throws IOException {
+        Request.Builder room = Calls.setPrice(merchant, "room", "room", 100);
+        room.getSetPriceBuilder().setHoldS(600);
+        world.ask(room);
+        Shard merchants = world.shards.get(1);
+        Shard.Rollback unsold = merchants.copyTo(dir.resolve("unsold"));
+        world.ask(Calls.capture(
+                merchant, "c", placeAndSettle(Calls.checkout(shopper, "held", merchant, "room", 1, 100)), 60));
+        settle();
+        merchants.host.freeze();
+        place(buyTea("on its way", 1, 100));
+        Shard.Rollback undelivered = world.shards.getFirst().copyTo(dir.resolve("undelivered"));
+        merchants.host.thaw();
+        world.time.pass(Duration.ofSeconds(5));
+        Set<String> ids = idsOfAllEvents();
+
+        restore(List.of(unsold, undelivered));
+        AcceptedLosses.accept(world, merchants);
+        assertThat(AcceptedLosses.reconcile(world, dir)).isEmpty();
+        settle();
+
+        assertThat(ids).hasSize(3).isEqualTo(idsOfAllEvents());
+    }
+
+    private String placeAndSettle(Request.Builder checkout) {
+        String order = place(checkout);
+        settle();
+        return order;
+    }
+
+    private Set<String> idsOfAllEvents() {
+        reader.beginAgain();
+        readToTheEnd();
+        return Set.copyOf(reader.ids);
+    }
+
+    @Test
+    void aCursorIsRefusedIfItsSlotHasMovedAndWasThenGivenUp(@TempDir Path dir) throws IOException {
         place(buyTea("k", 1, 100));
         settle();
         readToTheEnd();
@@ -157,36 +252,84 @@ class FeedTest extends Shop {
                                 .setPlacement(latest.toBytes()))));
         assertThat(target.eventsOf(merchant, 0).orElseThrow().getEventsList()).isEmpty();
         assertThat(reader.seen).hasSize(1);
-        assertThatCode(this::readToTheEnd).as("this known issue seems cured").doesNotThrowAnyException();
+
+        assertRefusedBeforeTheEnd();
+        reader.beginAgain();
+        readToTheEnd();
     }
 
     /** The reader has had both. The lost one has the lower slot, and so came first. */
     private void loseTheSecondOfTwoSales(boolean apart, Path dir) throws IOException {
-        List<String> sellers = Stream.of(merchant, world.subjectOn(1, "merchant:o"))
-                .sorted(Comparator.comparingInt(Placement::slotOf))
-                .toList();
-        sellers.forEach(seller -> world.ask(Calls.setPrice(seller, "jam", "jam", 100)));
-        String buyer = world.subjectOn(1, "shopper:near");
         Shard shard = world.shards.get(1);
-        settle();
-
-        // A group's time stands still while its clock is behind.
-        shard.clockAheadMs = -10_000;
-        place(Calls.checkout(buyer, "kept", sellers.getLast(), "jam", 1, 100));
-        if (apart) {
-            shard.endMillisecond();
-        }
-        Shard.Rollback copy = shard.copyTo(dir.resolve("copy"));
-        place(Calls.checkout(buyer, "lost", sellers.getFirst(), "jam", 1, 100));
+        List<Shard.Rollback> copies = new ArrayList<>();
+        String second = sellTwiceInOneMillisecond(() -> {
+            if (apart) {
+                shard.endMillisecond();
+            }
+            copies.add(shard.copyTo(dir.resolve("copy")));
+        });
         shard.clockAheadMs = 0;
         settle();
         readToTheEnd();
         assertThat(reader.seen).hasSize(2);
 
-        copy.run();
+        copies.getFirst().run();
         shard.elect();
-        assertThat(shard.eventsOf(sellers.getFirst(), 0).orElseThrow().getEventsList())
-                .isEmpty();
+        assertThat(shard.eventsOf(second, 0).orElseThrow().getEventsList()).isEmpty();
+    }
+
+    private interface Interlude {
+        void run() throws IOException;
+    }
+
+    /** Returns the second seller, and leaves the shard's clock behind. */
+    private String sellTwiceInOneMillisecond(Interlude between) throws IOException {
+        List<String> sellers = Stream.of(merchant, world.subjectOn(1, "merchant:o"))
+                .sorted(Comparator.comparingInt(Placement::slotOf))
+                .toList();
+        sellers.forEach(seller -> world.ask(Calls.setPrice(seller, "jam", "jam", 100)));
+        String buyer = world.subjectOn(1, "shopper:near");
+        settle();
+        // A group's time stands still while its clock is behind.
+        world.shards.get(1).clockAheadMs = -10_000;
+        place(Calls.checkout(buyer, "first", sellers.getLast(), "jam", 1, 100));
+        between.run();
+        place(Calls.checkout(buyer, "second", sellers.getFirst(), "jam", 1, 100));
+        return sellers.getFirst();
+    }
+
+    @Test
+    void aCreditThatIsPostedAgainInTheSameMillisecondDoesNotPassForTheLostOne(@TempDir Path dir) throws IOException {
+        Shard merchants = world.shards.get(1);
+        String other = world.subjectOn(1, "merchant:o");
+        world.ask(Calls.setPrice(other, "p", "tea", 100));
+        settle();
+        Shard.Rollback unsold = merchants.copyTo(dir.resolve("unsold"));
+        place(Calls.checkout(world.subjectOn(1, "shopper:near"), "lost", other, "tea", 1, 100));
+        long postedMs = world.nowMs() + 60_000;
+        merchants.host.freeze();
+        place(buyTea("k", 1, 100));
+        Shard.Rollback undelivered = world.shards.getFirst().copyTo(dir.resolve("undelivered"));
+        deliverAt(postedMs, merchants);
+        readToTheEnd();
+        Optional<Events> first = merchants.eventsOf(merchant, 0);
+
+        merchants.host.freeze();
+        restore(List.of(unsold, undelivered));
+        merchants.command(Command.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
+        deliverAt(postedMs, merchants);
+
+        assertThat(merchants.eventsOf(merchant, 0)).isEqualTo(first);
+        assertThat(reader.seen).hasSize(2);
+        assertThat(rejection(reader.request())).isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+    }
+
+    /** The shard is frozen. Its time is ahead of the clocks, and so stands still. */
+    private void deliverAt(long timeMs, Shard shard) {
+        shard.serve(TickRequest.noEarlierThan(timeMs).build().toByteArray());
+        shard.host.thaw();
+        world.time.pass(Duration.ofSeconds(5));
+        shard.endMillisecond();
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.LostPayments;
 import dev.tallowpay.store.api.v4.Nothing;
 import dev.tallowpay.store.api.v4.OrderEntry;
@@ -81,7 +82,7 @@ final class Reconciliation {
             unsettled.publish().ifPresent(report);
         }
         restored.forEach((role, entries) ->
-                report.accept("Entries of held orders that were lost, and are back with their %ss: %s."
+                report.accept("Entries of orders that were lost, and are back with their %ss: %s."
                         .formatted(
                                 role == Party.RoleCase.OPERATOR
                                         ? "funder"
@@ -141,7 +142,9 @@ final class Reconciliation {
         Map<Integer, List<LostPayments.Item>> payments = new TreeMap<>();
         for (OrderRepair repair : repairs) {
             for (OrderEntry entry : repair.restored()) {
-                restore(groups, placement.shardOf(Names.subject(entry.getOwner())), entry);
+                if (!restore(groups, placement.shardOf(Names.subject(entry.getOwner())), entry)) {
+                    unsettled.add(repair, entry);
+                }
             }
             if (repair.hasLostItsPayment()) {
                 int group = placement.shardOf(
@@ -152,7 +155,9 @@ final class Reconciliation {
                                 .setMerchant(repair.merchant().getMerchant())
                                 .build());
             }
-            unsettled.add(repair);
+            for (OrderEntry entry : repair.unsettled()) {
+                unsettled.add(repair, entry);
+            }
         }
         for (Map.Entry<Integer, List<LostPayments.Item>> ofGroup : payments.entrySet()) {
             for (List<LostPayments.Item> some : ofGroup.getValue().stream()
@@ -168,17 +173,18 @@ final class Reconciliation {
         }
     }
 
-    /** A sale that the loss has put on its way again must arrive before its end. */
-    private void restore(Groups groups, int group, OrderEntry entry) throws IOException {
+    /** Returns whether its owner has it. A sale that the loss has put on its way again must arrive before its end. */
+    private boolean restore(Groups groups, int group, OrderEntry entry) throws IOException {
         String request = HexFormat.of()
                 .formatHex(Reconcile.newBuilder().setRestore(entry).build().toByteArray());
         for (int round = 0; ; round++) {
             Answer answer = Answer.parseFrom(groups.askLeader(group, "reconcile", request));
             if (answer.getRejection().getReason() != Rejection.Reason.ORDER_NOT_SETTLED || round == VAIN_ROUNDS) {
-                if (!Groups.taken(group, "reconcile", answer).getDecision().getReplayed()) {
+                Decision decision = Groups.taken(group, "reconcile", answer).getDecision();
+                if (decision.hasApplied() && !decision.getReplayed()) {
                     restored.merge(entry.getOwner().getRoleCase(), 1L, Long::sum);
                 }
-                return;
+                return decision.hasApplied();
             }
             LockSupport.parkNanos(REST.toNanos());
         }

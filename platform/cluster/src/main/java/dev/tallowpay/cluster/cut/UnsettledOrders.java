@@ -30,18 +30,16 @@ final class UnsettledOrders implements Closeable {
         out = Files.newBufferedWriter(draft);
     }
 
-    void add(OrderRepair repair) throws IOException {
-        for (OrderEntry lost : repair.unsettled()) {
-            Entry entry = lost.getEntry();
-            lines++;
-            out.write(AbandonedLines.spell(JsonNodeFactory.instance
-                    .objectNode()
-                    .put("time", Instant.ofEpochMilli(entry.getTimeMs()).toString())
-                    .put("owner", Names.subject(lost.getOwner()))
-                    .put("kind", entry.getKind().name().toLowerCase(Locale.ROOT))
-                    .put("order_id", orders.of(repair.merchant(), repair.id()))
-                    .put("change", entry.getChange() + entry.getHeldChange())));
-        }
+    void add(OrderRepair repair, OrderEntry lost) throws IOException {
+        Entry entry = lost.getEntry();
+        lines++;
+        out.write(AbandonedLines.spell(JsonNodeFactory.instance
+                .objectNode()
+                .put("time", Instant.ofEpochMilli(entry.getTimeMs()).toString())
+                .put("owner", Names.subject(lost.getOwner()))
+                .put("kind", entry.getKind().name().toLowerCase(Locale.ROOT))
+                .put("order_id", orders.of(repair.merchant(), repair.id()))
+                .put("change", entry.getChange() + entry.getHeldChange())));
     }
 
     /** Makes the file durable, unless it is empty, and returns a sentence about it. */

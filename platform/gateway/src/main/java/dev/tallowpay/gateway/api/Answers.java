@@ -205,13 +205,16 @@ final class Answers {
                 to(Problem.TOTAL_TOO_LARGE.because("a total may be " + Limits.MAX_AMOUNT + " at most"), effect);
             case UNKNOWN_ORDER -> to(Problem.UNKNOWN_ORDER.because("this caller has no order with that id"), effect);
             case UNKNOWN_CURSOR ->
-                to(
-                        Problem.INVALID_FIELD.because(
-                                "after lies beyond the end of this caller's history, or its event was lost; read again from the start"),
-                        effect);
+                faulted(
+                        Problem.INVALID_FIELD,
+                        rejection.getSubject().isEmpty()
+                                ? "after lies beyond the end of this caller's history, or its event was lost; read again from the start"
+                                : "an event before this cursor was lost; go on from an earlier cursor, or with a since before the loss",
+                        effect,
+                        json -> json.member("lost", true));
             case FEED_PART_TOO_WIDE ->
                 to(
-                        Problem.INVALID_FIELD.because(
+                        Problem.PART_TOO_WIDE.because(
                                 "this part lies on too many shards; go on from this cursor in more parts"),
                         effect);
             case ORDER_NOT_SETTLED ->

@@ -7,7 +7,7 @@ import dev.tallowpay.domain.Party;
 import dev.tallowpay.gateway.json.JsonWriter;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.api.EventDigests;
+import dev.tallowpay.store.api.FeedIds;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Adjustment;
@@ -60,9 +60,7 @@ final class Pages {
                 .getEventsList()) {
             Entry entry = event.getEntry();
             json.beginObject();
-            json.member(
-                    "id",
-                    new HistoryCursor(event.getSequence(), EventDigests.of(entry)).spell() + "." + event.getMerchant());
+            json.member("id", FeedIds.of(event));
             json.member("merchant", event.getMerchant());
             new Pages(json, Party.MERCHANT.subject(event.getMerchant()), timestamps).event(event.getSequence(), entry);
             if (entry.getKind() == Entry.Kind.ORDER) {

@@ -10,6 +10,7 @@ enum Problem {
     INVALID_HEADER(400, "A header is not valid"),
     MISSING_KEY(400, "A write needs an Idempotency-Key"),
     TOTAL_TOO_LARGE(400, "The total is too large"),
+    PART_TOO_WIDE(400, "A part of the feed lies on too many shards"),
     MISSING_TOKEN(401, "A bearer token is needed"),
     INVALID_TOKEN(401, "The token is not valid"),
     EXPIRED_TOKEN(401, "The token has expired"),

@@ -9,7 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link FeedStrand} to work with. Nobody changes its slots. */
-public record Strand(BitSet slots, long fromMs, @Nullable FeedPlace place) {
+public record Strand(BitSet slots, long fromMs, @Nullable FeedPlace place, long checkedMs, long doubtedMs) {
+    public Strand(BitSet slots, long fromMs, @Nullable FeedPlace place) {
+        this(slots, fromMs, place, 0, 0);
+    }
+
     /** Throws {@link IllegalArgumentException} unless they are well formed, and share no slot. */
     public static List<Strand> parse(List<FeedStrand> strands) {
         List<Strand> parsed = strands.stream().map(Strand::parse).toList();
@@ -30,7 +34,7 @@ public record Strand(BitSet slots, long fromMs, @Nullable FeedPlace place) {
         require(strand.getFromMs() >= 0 && !slots.isEmpty());
         require(place == null
                 || ((place.getSlot() | place.getBlocks() | place.getEntries()) >= 0 && slots.get(place.getSlot())));
-        return new Strand(slots, strand.getFromMs(), place);
+        return new Strand(slots, strand.getFromMs(), place, strand.getCheckedMs(), strand.getDoubtedMs());
     }
 
     public static BitSet slotsOf(List<Strand> strands) {
@@ -39,17 +43,23 @@ public record Strand(BitSet slots, long fromMs, @Nullable FeedPlace place) {
         return all;
     }
 
-    /** Oldest first. Those of one time become one, unless both have a place. */
+    /** Oldest first. Those of one time become one, unless both have a place, or they know of different losses. */
     public static List<FeedStrand> joined(List<Strand> strands) {
         List<Strand> joined = new ArrayList<>();
         for (Strand next : strands.stream()
                 .filter(strand -> !strand.slots.isEmpty())
-                .sorted(Comparator.comparingLong(Strand::fromMs))
+                .sorted(Comparator.comparingLong(Strand::fromMs).thenComparingLong(Strand::checkedMs))
                 .toList()) {
             Strand last = joined.isEmpty() ? null : joined.getLast();
-            if (last != null && last.fromMs == next.fromMs && (last.place == null || next.place == null)) {
+            if (last != null
+                    && last.fromMs == next.fromMs
+                    && last.checkedMs == next.checkedMs
+                    && last.doubtedMs == next.doubtedMs
+                    && (last.place == null || next.place == null)) {
                 FeedPlace place = last.place == null ? next.place : last.place;
-                joined.set(joined.size() - 1, new Strand(slotsOf(List.of(last, next)), next.fromMs, place));
+                joined.set(
+                        joined.size() - 1,
+                        new Strand(slotsOf(List.of(last, next)), next.fromMs, place, next.checkedMs, next.doubtedMs));
             } else {
                 joined.add(next);
             }
@@ -79,15 +89,35 @@ public record Strand(BitSet slots, long fromMs, @Nullable FeedPlace place) {
                 Math.clamp(timeMs, 0, fromMs),
                 place == null
                         ? null
-                        : place.toBuilder().clearMerchant().clearSequence().build());
+                        : place.toBuilder().clearMerchant().clearSequence().build(),
+                checkedMs,
+                doubtedMs);
+    }
+
+    /** Once the holder of its slots has passed it. */
+    public Strand checkedAt(long timeMs) {
+        return new Strand(slots, fromMs, place, timeMs, 0);
+    }
+
+    public Strand doubtedUntil(long timeMs) {
+        return new Strand(slots, fromMs, place, checkedMs, Math.max(doubtedMs, timeMs));
+    }
+
+    /** Whether the reader may have had an event of the slot that was posted at that time or later. */
+    public boolean reaches(int slot, long timeMs) {
+        return fromMs > timeMs || (place != null && place.getSlot() == slot && place.getUntilMs() > timeMs);
     }
 
     private Strand only(BitSet some) {
-        return new Strand(some, fromMs, place != null && some.get(place.getSlot()) ? place : null);
+        return new Strand(
+                some, fromMs, place != null && some.get(place.getSlot()) ? place : null, checkedMs, doubtedMs);
     }
 
     private FeedStrand toMessage() {
-        FeedStrand.Builder strand = FeedStrand.newBuilder().setFromMs(fromMs);
+        FeedStrand.Builder strand = FeedStrand.newBuilder()
+                .setFromMs(fromMs)
+                .setCheckedMs(checkedMs)
+                .setDoubtedMs(doubtedMs);
         for (int end = 0, first = slots.nextSetBit(0); first >= 0; first = slots.nextSetBit(end)) {
             strand.addRuns(first - end);
             end = slots.nextClearBit(first);

@@ -4,6 +4,7 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.api.v4.LostPayments;
 import dev.tallowpay.store.api.v4.OrderId;
@@ -13,13 +14,13 @@ import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.Parties;
-import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.rows.Rows;
 import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -29,14 +30,19 @@ public final class Losses {
 
     private final Rows rows;
     private final Holdings holdings;
-    private final Step step;
+    private final GroupRecord.Builder group;
     private final LossRecord[] bySlot = new LossRecord[Placement.SLOTS];
 
-    Losses(Rows rows, Table table, Holdings holdings, Step step) {
+    /** Every sale asks, and this stays in the processor's cache. */
+    private final BitSet hasLastingIds = new BitSet(Placement.SLOTS);
+
+    Losses(Rows rows, Table table, Holdings holdings, GroupRecord.Builder group) {
         this.rows = rows;
         this.holdings = holdings;
-        this.step = step;
+        this.group = group;
         Arrays.setAll(bySlot, slot -> Records.parse(LossRecord.parser(), table, rowOf(slot)));
+        IntStream.range(0, bySlot.length)
+                .forEach(slot -> hasLastingIds.set(slot, bySlot[slot].getLastingIdsFromMs() != 0));
     }
 
     /** It is a fence with no owner. A kind of its own would change the steps in which earlier formats discard a slot. */
@@ -61,10 +67,32 @@ public final class Losses {
                 Span.join(Span.of("s"), Span.of(order.getSerial().toByteArray())));
     }
 
-    /** These slots go on from old data. */
+    /** Call before each of a merchant's entries is posted. Nobody has read the events of the present millisecond. */
+    void notePosting(byte[] merchant) {
+        int slot = StorageKeys.slot(merchant);
+        if (!hasLastingIds.get(slot) && areStored()) {
+            put(
+                    slot,
+                    bySlot[slot].toBuilder()
+                            .setLastingIdsFromMs(Math.max(1, group.getTimeMs()))
+                            .build());
+        }
+    }
+
+    public LossRecord of(int slot) {
+        return bySlot[slot];
+    }
+
+    /** By slot, for any thread. */
+    public List<LossRecord> snapshot() {
+        return List.of(bySlot);
+    }
+
+    /** These slots go on from old data. The group's time moves on, so that all which survives is earlier than all that follows. */
     void accept(Slots slots) {
-        long timeMs = Math.max(step.timeMs(), latestMs() + 1);
         if (areStored()) {
+            long timeMs = Math.max(group.getTimeMs(), latestMs()) + 1;
+            group.setTimeMs(timeMs);
             slots.stream()
                     .forEach(slot -> put(
                             slot,
@@ -140,6 +168,7 @@ public final class Losses {
     /** Also for a row that a move brings, or discards. */
     void put(int slot, LossRecord loss) {
         bySlot[slot] = loss;
+        hasLastingIds.set(slot, loss.getLastingIdsFromMs() != 0);
         rows.put(rowOf(slot), loss.toByteArray());
     }
 
@@ -172,6 +201,6 @@ public final class Losses {
     }
 
     private boolean areStored() {
-        return step.format() >= KnownCommands.LOSS_FORMAT;
+        return group.getFormat() >= KnownCommands.LOSS_FORMAT;
     }
 }

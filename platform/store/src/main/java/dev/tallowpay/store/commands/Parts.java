@@ -102,11 +102,11 @@ public final class Parts {
         revoked = new RevokedTokens(rows, table, record);
         warrants = new Warrants(revoked, record, step);
         reprieves = new Reprieves(rows, holdings, record);
-        losses = new Losses(rows, table, holdings, step);
+        losses = new Losses(rows, table, holdings, record);
         openHolds = new OpenHolds(rows, table, holdings, record, reprieves, losses);
 
         unfunded = new UnfundedOrders(rows, step);
-        Postings postings = new Postings(accounts, recent, effects, step, load, unfunded);
+        Postings postings = new Postings(accounts, recent, effects, step, load, unfunded, losses);
         fees = new OwedFees(table, record);
         notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new Scratch());
         fences = new Fences(rows, notices, record);

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.commands;
 
+import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.digest.Effects;
 import dev.tallowpay.store.moves.SlotLoad;
 import dev.tallowpay.store.recent.RecentHistory;
@@ -11,7 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The only way in which money changes: an entry in an owner's history, and its account after that. */
 public record Postings(
-        Accounts accounts, RecentHistory recent, Effects effects, Step step, SlotLoad load, UnfundedOrders unfunded) {
+        Accounts accounts,
+        RecentHistory recent,
+        Effects effects,
+        Step step,
+        SlotLoad load,
+        UnfundedOrders unfunded,
+        Losses losses) {
     /** Makes the owner's account the current one, and returns what it can spend. */
     long seek(Owner owner) {
         accounts.seek(owner.key(), owner.hash(), step.openingCredit());
@@ -28,6 +35,9 @@ public record Postings(
         long sequence = accounts.sequence();
         effects.add(owner.shortHash(), accounts.amount() + 31 * accounts.held(), sequence);
         load.count(owner.key());
+        if (owner.role() == Party.MERCHANT_FIELD_NUMBER) {
+            losses.notePosting(owner.key());
+        }
         recent.addEntry(owner.key(), sequence, keySerial, entry);
         unfunded.note(owner.key(), sequence, entry, keySerial != null);
     }

@@ -8,6 +8,7 @@ import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Decision;
+import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.HoldRecord;
 import dev.tallowpay.store.api.v4.Key;
@@ -26,10 +27,11 @@ import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.Owner;
 
 /**
- * Gives one party of a held order an entry that it has lost, and that another party has. The step keeps its time and its key, so it
+ * Gives one party of an order an entry that it has lost, and that another party has. The step keeps its time and its key, so it
  * is the same step, and not a second one. Nobody is told of it. See journal/losses.md.
  */
 record RestoredEntries(Keys keys, Holds holds, Recounts recounts) {
+    private static final Answer UNFIT = Answers.declined(Decline.Reason.HOLD_ENDED);
     private static final Answer NOTHING_TO_DO =
             Answers.decided(Decision.newBuilder().setReplayed(true).setApplied(Applied.getDefaultInstance()));
 
@@ -47,14 +49,14 @@ record RestoredEntries(Keys keys, Holds holds, Recounts recounts) {
             return Answers.APPLIED;
         }
         if (order.sale() == null) {
-            return Answers.rejected(Rejection.Reason.ORDER_NOT_SETTLED);
+            return entry.getKind() == Entry.Kind.REFUND ? UNFIT : Answers.rejected(Rejection.Reason.ORDER_NOT_SETTLED);
         }
         Entry.Builder own = entry.toBuilder();
         boolean fits = entry.getKind() == Entry.Kind.REFUND
                 ? refund(owner, own, requireNonNull(order.status()))
                 : changeHold(owner.key(), own, holds.open().get(owner.key(), id));
         if (!fits) {
-            return NOTHING_TO_DO;
+            return UNFIT;
         }
         post(owner, own, sealed);
         holds.notices().owe(owner, Span.of(order.operator()), own.getFeeChange());

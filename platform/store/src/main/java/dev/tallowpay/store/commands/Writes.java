@@ -3,7 +3,6 @@ package dev.tallowpay.store.commands;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.OrderTerms;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decision;
@@ -124,15 +123,13 @@ public final class Writes {
                 .build();
     }
 
-    /** Whether it is about a step of a held order, or the key of one, that the reconciliation of a loss may restore. */
+    /** Whether it is about a refund, or any key of a merchant, that the reconciliation of a loss may restore. */
     private boolean mayYetComeBack(byte[] owner, Write write, SealedOrder order) {
         if (write.hasCloseKey()) {
             return write.getOwner().hasMerchant() && losses.isUnreconciled(owner);
         }
         Event sale = write.hasRefund() ? order.sale() : null;
-        return sale != null
-                && OrderTerms.opensHold(sale.getEntry())
-                && losses.leaveInDoubt(owner, sale.getEntry().getTimeMs());
+        return sale != null && losses.leaveInDoubt(owner, sale.getEntry().getTimeMs());
     }
 
     private Answer firstTime(byte[] owner, byte[] serial, Write write, Recalled sealed) {

@@ -49,7 +49,7 @@ public final class OrderLists {
     /**
      * Writes both files of {@link SaleLines} into the folder. Gives up if its thread is interrupted.
      *
-     * @param wantedSeconds empty for the first search, which lists the held orders
+     * @param wantedSeconds empty for the first search, which lists the held orders and all refunds
      */
     public static Sales list(
             BitSet wantedSeconds,
@@ -84,7 +84,10 @@ public final class OrderLists {
             throw new CancellationException("nobody waits for the list");
         }
         boolean paidAtOnce = entry.getKind() == Entry.Kind.ORDER && !OrderTerms.opensHold(entry);
-        if (!paidAtOnce && !(wantedSeconds.isEmpty() && mayBeOfAHeldOrder(entry))) {
+        if (!paidAtOnce
+                && !(wantedSeconds.isEmpty()
+                        && (entry.getKind() == Entry.Kind.ORDER
+                                || entry.getStatus().getVersion() > 0))) {
             return;
         }
         int second = Math.floorMod(TimeUnit.MILLISECONDS.toSeconds(entry.getTimeMs()), SECONDS);
@@ -97,12 +100,6 @@ public final class OrderLists {
         } else if (wantedSeconds.get(second)) {
             write(owner, entry.toBuilder().clearLines().clearReference());
         }
-    }
-
-    /** A held order's refunds follow its end, and so have a version above 1. */
-    private static boolean mayBeOfAHeldOrder(Entry entry) {
-        return entry.getKind() == Entry.Kind.ORDER
-                || entry.getStatus().getVersion() > (entry.getKind() == Entry.Kind.REFUND ? 1 : 0);
     }
 
     private void write(String owner, Entry.Builder entry) {

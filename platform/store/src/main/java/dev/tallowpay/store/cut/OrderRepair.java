@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 
 /**
  * What makes the parties of one order agree again. Each gets the steps of a held order that only others have, as far as they fit
- * what it has: no sale gets a second funding or a second end. Payments, the credits of orders that were paid at once, and the credits of
+ * what it has: no sale gets a second funding or a second end. A merchant also gets the refunds of any order, which it could else pay again. Payments, the credits of orders that were paid at once, and the credits of
  * refunds stay lost. See journal/losses.md.
  */
 public final class OrderRepair {
@@ -111,13 +111,12 @@ public final class OrderRepair {
                         && count(merchant, OrderRepair::isFunding)
                                 < count(merchant, sale -> sale.getTerms().getCard());
             case REFUND ->
-                sideOf(merchant).values().stream().anyMatch(SaleLines::endsHold)
-                        && count(
-                                        merchant,
-                                        later -> isRefund(later)
-                                                && later.getStatus().getVersion()
-                                                        >= entry.getStatus().getVersion())
-                                == 0;
+                count(
+                                merchant,
+                                later -> isRefund(later)
+                                        && later.getStatus().getVersion()
+                                                >= entry.getStatus().getVersion())
+                        == 0;
             default -> open;
         };
     }

@@ -5,17 +5,21 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.EventDigests;
+import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.FeedEvent;
 import dev.tallowpay.store.api.v4.FeedEvents;
 import dev.tallowpay.store.api.v4.FeedWitness;
+import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.recent.Posted;
 import dev.tallowpay.store.table.Records;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The events of a page that is being filled. */
 final class Draft {
-    private final FieldWriter out = new FieldWriter();
+    private final List<Posted> events = new ArrayList<>();
     private int room;
     private @Nullable Posted latest;
     private boolean tied;
@@ -34,11 +38,7 @@ final class Draft {
 
     /** It keeps the event. */
     void add(Posted event) {
-        out.begin(FeedEvents.EVENTS_FIELD_NUMBER)
-                .span(FeedEvent.MERCHANT_FIELD_NUMBER, event.merchant())
-                .integer(FeedEvent.SEQUENCE_FIELD_NUMBER, event.sequence())
-                .presentSpan(FeedEvent.ENTRY_FIELD_NUMBER, event.entry())
-                .end();
+        events.add(event);
         room -= bytesOf(event);
         if (latest == null || event.postedMs() >= latest.postedMs()) {
             tied = latest != null
@@ -62,8 +62,23 @@ final class Draft {
                         .build();
     }
 
-    ByteString finish() {
-        Span events = out.lend();
-        return UnsafeByteOperations.unsafeWrap(events.array(), events.offset(), events.length());
+    /** @param losses by slot */
+    ByteString finish(List<LossRecord> losses) {
+        FieldWriter out = new FieldWriter();
+        for (Posted event : events) {
+            long lastingFromMs = losses.get(
+                            Names.slotOf(Names.merchant(event.merchant().text())))
+                    .getLastingIdsFromMs();
+            out.begin(FeedEvents.EVENTS_FIELD_NUMBER)
+                    .span(FeedEvent.MERCHANT_FIELD_NUMBER, event.merchant())
+                    .integer(FeedEvent.SEQUENCE_FIELD_NUMBER, event.sequence())
+                    .presentSpan(FeedEvent.ENTRY_FIELD_NUMBER, event.entry())
+                    .integer(
+                            FeedEvent.LASTING_ID_FIELD_NUMBER,
+                            lastingFromMs != 0 && event.postedMs() >= lastingFromMs ? 1 : 0)
+                    .end();
+        }
+        Span written = out.lend();
+        return UnsafeByteOperations.unsafeWrap(written.array(), written.offset(), written.length());
     }
 }

@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.FeedTrack;
 import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
+import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.cold.FetchCache;
@@ -82,6 +83,9 @@ public final class FeedPages {
         }
         FeedTrack track = query.getTrack();
         List<Strand> strands = strandsOf(track);
+        if (strands.stream().anyMatch(strand -> check.hasMissedALoss(strand, query.getSinceMs()))) {
+            return Answers.rejected(Rejection.Reason.UNKNOWN_CURSOR);
+        }
         if (!check.isInTheLog(track.getSeen())) {
             OptionalLong keptUntilMs = check.keptUntilMs(track);
             if (keptUntilMs.isEmpty()) {
@@ -157,6 +161,8 @@ public final class FeedPages {
         private final List<Strand> waiting = new ArrayList<>();
 
         private final List<Strand> moved = new ArrayList<>();
+        private final List<LossRecord> losses = parts.losses.snapshot();
+        private final long checkedMs = parts.losses.latestMs();
         private final FeedPage.Builder page = FeedPage.newBuilder();
 
         Reading(FeedTrack track, List<Strand> strands) {
@@ -198,7 +204,7 @@ public final class FeedPages {
             FeedWitness latest = sweep.draft.witness();
             if (latest != null) {
                 TrackCheck.noteGivenOut(
-                        latest, page.setEvents(sweep.draft.finish()).getTrackBuilder());
+                        latest, page.setEvents(sweep.draft.finish(losses)).getTrackBuilder());
             }
             List<Strand> after = new ArrayList<>(served);
             after.remove(window.strand);
@@ -215,6 +221,7 @@ public final class FeedPages {
                             strand -> strand.fromMs() < nowMs && !strand.slots().isEmpty());
             List<Strand> all = new ArrayList<>(after);
             all.addAll(waiting);
+            all.replaceAll(strand -> strand.checkedAt(checkedMs));
             all.addAll(moved);
             page.setMore(sawMore || behind || !waiting.isEmpty())
                     .getTrackBuilder()

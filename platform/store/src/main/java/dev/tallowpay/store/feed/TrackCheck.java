@@ -1,13 +1,16 @@
 package dev.tallowpay.store.feed;
 
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Strand;
 import dev.tallowpay.store.api.v4.FeedTrack;
 import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
 import dev.tallowpay.store.api.v4.LogStamp;
+import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.commands.Parts;
 import dev.tallowpay.store.requests.Parties;
+import dev.tallowpay.store.table.StorageKeys;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
@@ -38,6 +41,22 @@ record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<Optional
         return isLastOfAllAndInTheLog(track)
                 ? OptionalLong.of(track.getWitness().getPostedMs())
                 : OptionalLong.empty();
+    }
+
+    /** Whether a slot that is here has had a loss which no stamp of the track could show, and which may have taken the reader's events. */
+    boolean hasMissedALoss(Strand strand, long sinceMs) {
+        return strand.checkedMs() < parts.losses.latestMs()
+                && strand.slots().stream().anyMatch(slot -> {
+                    LossRecord loss = parts.losses.of(slot);
+                    return parts.holdings.placement().shardOfSlot(slot) == parts.holdings.number()
+                            && (isUnchecked(loss, strand, strand.doubtedMs())
+                                    || (loss.getReplacedMs() > strand.checkedMs()
+                                            && strand.reaches(slot, Math.max(sinceMs, loss.getKeptUntilMs()))));
+                });
+    }
+
+    private static boolean isUnchecked(LossRecord loss, Strand strand, long untilMs) {
+        return loss.getAcceptedMs() > strand.checkedMs() && loss.getAcceptedMs() <= untilMs;
     }
 
     /** For a track that has passed. */
@@ -78,6 +97,12 @@ record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<Optional
         Party merchant = Names.merchant(witness.getMerchant());
         byte[] owner = Parties.keyOf(merchant);
         if (witness.getTied() || !parts.holdings.mayHold(owner) || parts.holdings.arrivals() != track.getArrivals()) {
+            return false;
+        }
+        // What survived the loss is earlier than its acceptance, so the same event would be one that was posted again.
+        LossRecord loss = parts.losses.of(StorageKeys.slot(owner));
+        if (Strand.parse(track.getStrandsList()).stream()
+                .anyMatch(strand -> isUnchecked(loss, strand, witness.getPostedMs()))) {
             return false;
         }
         parts.past.requireSearchable(owner);

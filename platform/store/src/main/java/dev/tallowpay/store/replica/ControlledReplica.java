@@ -126,6 +126,8 @@ final class ControlledReplica implements StoreReplica {
     @Override
     public void raiseFormat(int format) {
         ifTrusted(() -> changes.raiseFormat(format));
+        // A group that has gone back to before an upgrade would else accept its loss by the old rules.
+        trust.beforeAccepting(() -> changes.raiseFormat(format));
     }
 
     @Override

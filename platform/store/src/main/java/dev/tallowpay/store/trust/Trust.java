@@ -43,6 +43,7 @@ public final class Trust {
 
     private final Raft raft;
     private final Watermark watermark;
+    private Runnable beforeAcceptance = () -> {};
     private final Host host;
     private final Restarts restarts;
     private final ForgottenTerms forgottenTerms;
@@ -143,7 +144,13 @@ public final class Trust {
         trust(restarts.uncleared());
         // Or a power cut would bring the old watermark back, and the loss with it.
         watermark.syncNextWrite();
+        beforeAcceptance.run();
         return true;
+    }
+
+    /** For a change that may not enter the log while a loss could hide behind it. It replaces any earlier one. */
+    public void beforeAccepting(Runnable change) {
+        beforeAcceptance = change;
     }
 
     /** Whether a new key may go to the log. The state refuses it by itself if another group has shown a loss. */

@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Reconcile;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
@@ -115,6 +117,12 @@ class OldCopyTest {
         reopen(founder, move(0, merchant), middle);
         founder.pass(Holdings.KEPT_MILLIS);
         founder.ask(Build.tick());
+        assertThat(founder.references(merchant))
+                .as("it may have ended where it was")
+                .containsExactly("held");
+        founder.ask(Build.command(
+                Command.newBuilder().setReconcile(Reconcile.newBuilder().setDoneThroughMs(Long.MAX_VALUE))));
+        founder.ask(Build.tick().toBuilder().setAfterMs(4_000).build());
 
         assertThat(founder.references(merchant)).as("the order and its expiry").containsExactly("held", "");
     }

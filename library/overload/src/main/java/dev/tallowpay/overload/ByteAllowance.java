@@ -2,11 +2,16 @@ package dev.tallowpay.overload;
 
 /** Memory that several queues share. Not thread-safe. */
 public final class ByteAllowance {
-    private final long totalBytes;
+    private long totalBytes;
     private long usedBytes;
 
     public ByteAllowance(long totalBytes) {
         this.totalBytes = totalBytes;
+    }
+
+    /** What is in use stays, even if that is more. */
+    public void resize(long bytes) {
+        totalBytes = bytes;
     }
 
     /** Whether no more than this part of the whole would be in use with so many more bytes. */

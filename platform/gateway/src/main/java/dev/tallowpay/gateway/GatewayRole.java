@@ -85,6 +85,7 @@ public final class GatewayRole implements Role {
                     metrics);
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
+        edge.leaveRoomFor(server::connections);
         health.onChange(server::tellNews);
         if (followsRevocations) {
             follower.catchUp();

@@ -4,18 +4,20 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,8 +28,6 @@ class LeastHeapTest extends CommandTest {
 
     /** They fill five segments. */
     private static final int ORDERS = 3_600;
-
-    private static final int BURST = 600;
 
     @Test
     void longBasketsAreSoldArchivedAndReadBack() throws IOException {
@@ -62,9 +62,9 @@ class LeastHeapTest extends CommandTest {
         }
     }
 
-    /** Each burst comes once to a tier that stands still, so that all of it waits, and once to a healthy cluster. */
+    /** Each comes once to a healthy cluster, and once to a tier that stands still, so that it waits. */
     @Test
-    void burstsOfTheLongestRequestsEndNoNodeAndAllStartAgain() throws IOException {
+    void burstsOfTheLongestRequestsEndNoNodeAndAllStartAgain() throws Exception {
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
                 {gateway: {nodes: 1, heap_mib: 32}, pricing: {nodes: 1, heap_mib: 32}, ledger: {nodes: 1, heap_mib: 32},
                  store: {nodes: 3, heap_mib: 96}, opening_credit: 1000000, standbys: never}
@@ -84,29 +84,28 @@ class LeastHeapTest extends CommandTest {
                         "shopper:" + longest(0), "PUT /v1/cart/items/" + merchant + line, line, "{\"quantity\": 1}");
             });
             inParallel(100, 4, n -> cluster.write("shopper:" + longest(n % 10), "POST /v1/checkouts", "k" + n, basket));
-            Slot gateway = cluster.gateway(0);
-            List<IntConsumer> bursts = List.of(
-                    n -> cluster.attempt(gateway, "shopper:" + longest(n), "POST /v1/checkouts", longest(n), basket),
-                    n -> cluster.attempt(
-                            gateway,
-                            "operator:" + longest(0),
+            IntFunction<String> shopper = n -> "shopper:" + longest(n);
+            List<Callable<Burst>> bursts = List.of(
+                    () -> new Burst(
+                            cluster,
+                            _ -> "operator:" + longest(0),
                             "POST /v1/offers",
-                            "",
-                            "{" + items + ", \"shopper\": \"" + longest(n) + "\"}"),
-                    n -> cluster.attempt(gateway, "shopper:" + longest(n % 10), "GET /v1/events?wait_ms=1000", "", ""),
-                    n -> cluster.attempt(
-                            gateway,
-                            "shopper:" + longest(0),
-                            "DELETE /v1/cart/items/" + merchant + "/none",
-                            longest(n),
-                            ""));
+                            n -> "{" + items + ", \"shopper\": \"" + longest(n) + "\"}"),
+                    () -> new Burst(cluster, shopper, "POST /v1/checkouts", _ -> basket),
+                    () -> new Burst(cluster, n -> shopper.apply(n % 10), "GET /v1/events?wait_ms=1000", _ -> ""),
+                    () -> new Burst(
+                            cluster, _ -> shopper.apply(0), "DELETE /v1/cart/items/" + merchant + "/none", _ -> ""));
 
-            for (IntConsumer burst : bursts) {
+            for (Callable<Burst> requests : bursts) {
+                List<Integer> statuses = new ArrayList<>(requests.call().statuses());
+                Burst waiting;
                 try (var _ = Freeze.of(cluster.control(), "pricing-0")) {
-                    inParallel(BURST, BURST, burst);
+                    waiting = requests.call();
+                    cluster.attempt(cluster.gateway(0), MERCHANT, "GET /readyz", "", "");
                 }
-                inParallel(BURST, BURST, burst);
+                statuses.addAll(waiting.statuses());
                 assertThat(pidsOf(cluster.control(), tiers)).isEqualTo(pids);
+                assertThat(statuses).isSubsetOf(0, 200, 201, 429, 503, 504).containsAnyOf(200, 201);
             }
 
             cluster.control().down();

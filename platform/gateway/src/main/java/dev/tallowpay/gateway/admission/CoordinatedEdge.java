@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +53,11 @@ public final class CoordinatedEdge implements Edge {
     private final AdmissionController controller;
     private final ByteBuffer news = ByteBuffer.allocate(MOST_NEWS_BYTES);
     private final InputQueue input = new InputQueue();
+    private final EdgeSettings settings;
     private final long epochNanos;
     private @Nullable Health health;
     private Quotas quotas = new Quotas();
+    private @Nullable IntSupplier connections;
     private long reportedIn;
     private boolean pumpDue;
     private long ticks;
@@ -67,6 +70,7 @@ public final class CoordinatedEdge implements Edge {
         this.loop = node.loop();
         this.clock = new StillClock(loop);
         this.staleWork = new StaleWorkFilter(clock);
+        this.settings = settings;
         this.store = settings.memory();
         this.epochNanos = settings.epochNanos();
         this.way = new Forwarding.Way(node, clock, new EdgeMetrics(node.metrics()), this::pumpSoon);
@@ -101,7 +105,15 @@ public final class CoordinatedEdge implements Edge {
         loop.atEveryBeat(AdmissionController.TICK, (double) self / gateways, this::tick);
     }
 
+    @Override
+    public void leaveRoomFor(IntSupplier open) {
+        connections = open;
+    }
+
     private void tick() {
+        if (connections != null) {
+            controller.limitQueues(settings.queueBytesBeside(connections.getAsInt()));
+        }
         if (health != null) {
             controller.shun(health.view().unfit());
         }

@@ -9,6 +9,7 @@ import dev.tallowpay.rpc.Loop;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether an attempt goes on to the pricing tier, and when a caller without an answer may return. */
@@ -27,6 +28,9 @@ public interface Edge {
 
     /** An edge that hears from the other gateways keeps these in step with theirs. */
     default void share(Quotas quotas) {}
+
+    /** Callers' connections and waiting requests share the heap. */
+    default void leaveRoomFor(IntSupplier connections) {}
 
     /** The flows that are under a ceiling, and why. */
     default Map<Flow, String> ceilings() {

@@ -18,21 +18,25 @@ public record EdgeSettings(
     /** An idle gateway keeps 12 to 18 MiB, and the collector needs room to work in. */
     private static final long NODE_BYTES = 24 << 20;
 
+    /** Twice what an idle one keeps. */
+    private static final long CONNECTION_BYTES = 8 << 10;
+
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
     /** For a gateway in this process. The wall clock is read once, so a later step of it changes nothing. */
     public static EdgeSettings of(double retryShare, ReportStore memory, byte[] secret) {
         long epochNanos = System.currentTimeMillis() * 1_000_000 - ElapsedClock.SHARED.nanos();
-        return new EdgeSettings(
-                retryShare,
-                memory,
-                secret,
-                epochNanos,
-                queueBytesOf(Runtime.getRuntime().maxMemory()),
-                CatchUp.PACED);
+        return new EdgeSettings(retryShare, memory, secret, epochNanos, queueBytesOf(HEAP_BYTES, 0), CatchUp.PACED);
+    }
+
+    /** What waiting requests may keep while so many connections are open. */
+    long queueBytesBeside(int connections) {
+        return Math.min(queueBytes, queueBytesOf(HEAP_BYTES, connections));
     }
 
     /** Half, unless the node itself, its calls and its connections would then have too little. */
-    private static long queueBytesOf(long heapBytes) {
-        return Math.clamp((heapBytes - NODE_BYTES) * 2 / 3, 0, heapBytes / 2);
+    static long queueBytesOf(long heapBytes, int connections) {
+        return Math.clamp((heapBytes - NODE_BYTES - connections * CONNECTION_BYTES) * 2 / 3, 0, heapBytes / 2);
     }
 
     /** Takes the topology's {@code catch_up}: {@code paced} or {@code capacity} */

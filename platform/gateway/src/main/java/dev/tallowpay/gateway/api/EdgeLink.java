@@ -47,11 +47,12 @@ public final class EdgeLink {
         }
     }
 
-    private record Return(EdgeLink link, boolean ofAWrite, Consumer<Verdict> done) implements Consumer<Verdict> {
+    private record Return(EdgeLink link, boolean ofAWrite, int keptBytes, Consumer<Verdict> done)
+            implements Consumer<Verdict> {
         @Override
         public void accept(Verdict verdict) {
-            if (LongAnswers.bytesOf(verdict) > 0) {
-                link.longAnswers.deliver(verdict, ofAWrite, done);
+            if (keptBytes > 0 || LongAnswers.bytesOf(verdict) > 0) {
+                link.longAnswers.deliver(verdict, ofAWrite, keptBytes, done);
             } else {
                 link.back.execute(new Delivery(done, verdict));
             }
@@ -154,11 +155,14 @@ public final class EdgeLink {
     void submit(Attempt attempt, Consumer<Verdict> done) {
         if (local) {
             edge.submit(attempt, done);
+            return;
+        }
+        int keptBytes = LongAnswers.bytesKeptFor(attempt);
+        if (keptBytes > 0 && longAnswers.isFull()) {
+            done.accept(LongAnswers.NO_ROOM);
         } else {
-            there.execute(new Submission(
-                    edge,
-                    attempt,
-                    new Return(this, attempt.head().keyed() || attempt.head().endsDoubt(), done)));
+            boolean writes = attempt.head().keyed() || attempt.head().endsDoubt();
+            there.execute(new Submission(edge, attempt, new Return(this, writes, keptBytes, done)));
         }
     }
 
@@ -169,7 +173,7 @@ public final class EdgeLink {
             done.accept(first);
             return;
         }
-        var end = new Return(this, false, done);
+        var end = new Return(this, false, 0, done);
         there.execute(() -> {
             EventWaits.Reader reader = place.await(
                     attempt.request(),
@@ -193,7 +197,7 @@ public final class EdgeLink {
         Head head = attempt.head();
         CallContext context = CallContext.of(head.flow(), head.workDeadline(), attempt.trace())
                 .withTokenKey(head.tokenKey());
-        var end = new Return(this, false, done);
+        var end = new Return(this, false, 0, done);
         there.execute(() -> attempt.cancellation()
                 .onInputEnd(place.read(
                         new Call(context, head.shard(), attempt.body()),

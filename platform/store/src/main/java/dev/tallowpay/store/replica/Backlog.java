@@ -1,7 +1,9 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.requests.RequestHeads;
 
 /**
  * Counts the requests between arrival and reply, which bounds every queue that they pass through. Callers'
@@ -18,11 +20,15 @@ final class Backlog {
     /** That is a second's work of the busiest shard, where the callers' limits bind at 400 ms. */
     private static final int MOST_GROWTH = 4;
 
+    /** A removal of a hundred bytes is answered with the rest of its cart, which may have so many. */
+    private static final int CART_BYTES = 27_000;
+
     private final int maxRequests;
     private final long maxBytes;
 
     private int requests;
     private long bytes;
+    private long cartBytes;
 
     Backlog(long heapBytes) {
         double growth = Math.clamp((double) heapBytes / SMALL_HEAP_BYTES, 1, MOST_GROWTH);
@@ -36,18 +42,28 @@ final class Backlog {
 
     /** A request that is admitted must end in {@link #reply}. */
     boolean admit(Request request) {
-        if (requests >= maxRequests || bytes >= maxBytes) {
+        int cart = cartBytesOf(request);
+        if (requests >= maxRequests || bytes >= maxBytes || (cart > 0 && cartBytes >= maxBytes)) {
             return false;
         }
         requests++;
+        cartBytes += cart;
         bytes += request.bytes();
         return true;
     }
 
     void reply(Request request, Reply reply) {
         requests--;
+        cartBytes -= cartBytesOf(request);
         bytes -= request.bytes();
         request.done().accept(reply);
+    }
+
+    private static int cartBytesOf(Request request) {
+        return request.call().context().flow() == Flow.CART
+                        && RequestHeads.removesFromCart(request.call().body())
+                ? CART_BYTES
+                : 0;
     }
 
     /** Only for a request that is certain never to take effect. */

@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.MoveStep;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Write;
 
 /** What the first fields of a serialized request say. One that is malformed says nothing. */
 public final class RequestHeads {
@@ -29,6 +30,12 @@ public final class RequestHeads {
     /** Whether its answer must say what the group's clock shows now, which the state of an idle group does not know. */
     public static boolean asksForTheClock(byte[] request) {
         return has(request, Request.QUERY_FIELD_NUMBER, Query.REVOCATIONS_FIELD_NUMBER);
+    }
+
+    /** Whether its answer is a whole cart. */
+    public static boolean removesFromCart(byte[] request) {
+        return has(
+                request, Request.COMMAND_FIELD_NUMBER, Command.WRITE_FIELD_NUMBER, Write.REMOVE_FROM_CART_FIELD_NUMBER);
     }
 
     /** 0 if it is out of range, which makes the request invalid. */

@@ -9,6 +9,8 @@ import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.store.state.Build;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +37,25 @@ class BacklogTest {
 
         backlog.refuse(request, Cause.EXPIRED);
         assertThat(backlog.admit(request)).isTrue();
+    }
+
+    @Test
+    void removalsCountByTheCartsThatAnswerThemAndKeepNoOtherEditOut() {
+        Backlog backlog = new Backlog(96 << 20);
+        var context = CallContext.of(Flow.CART, Deadline.after(TestShard.AMPLE, Clock.SYSTEM), Trace.NONE);
+        Request removal = new Request(
+                new Call(context, 0, Build.removeFromCart("shopper:s", "k", "a").toByteArray()), _ -> {});
+        Request addition = new Request(
+                new Call(context, 0, Build.addToCart("shopper:s", "k", "a").toByteArray()), _ -> {});
+
+        int admitted = 0;
+        while (backlog.admit(removal)) {
+            admitted++;
+        }
+
+        assertThat(admitted * 27_000).isBetween(16 << 20, 17 << 20);
+        assertThat(backlog.admit(addition)).isTrue();
+        backlog.refuse(removal, Cause.EXPIRED);
+        assertThat(backlog.admit(removal)).isTrue();
     }
 }

@@ -10,12 +10,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -38,7 +40,10 @@ final class S3Store implements ObjectStore {
     private static final String USUAL_REGION = "us-east-1";
 
     private static final String NO_FILE = "/dev/null";
+    private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
+    private static final int TRIES_IN_CONFLICT = 4;
+    private static final Duration REST_AFTER_CONFLICT = Duration.ofMillis(100);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
     private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
 
@@ -144,6 +149,8 @@ final class S3Store implements ObjectStore {
             // defaultProfileFile.
             System.setProperty(ProfileFileSystemSetting.AWS_CONFIG_FILE.property(), NO_FILE);
             System.setProperty(ProfileFileSystemSetting.AWS_SHARED_CREDENTIALS_FILE.property(), NO_FILE);
+            // So is AWS_ENDPOINT_URL, which would take Amazon's place.
+            System.setProperty(SdkSystemSetting.AWS_IGNORE_CONFIGURED_ENDPOINT_URLS.property(), "true");
             String endpoint = location.endpoint();
             client = S3Client.builder()
                     .region(Region.of(Objects.requireNonNullElse(location.region(), USUAL_REGION)))
@@ -170,6 +177,21 @@ final class S3Store implements ObjectStore {
 
     @Override
     public boolean putOnce(String name, Upload contents) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return tryToPut(name, contents);
+            } catch (IOException e) {
+                // Two conditional writes have met. The library does not repeat that, although S3 asks for it.
+                if (tries == TRIES_IN_CONFLICT
+                        || !(e.getCause() instanceof S3Exception refusal && refusal.statusCode() == CONFLICT)) {
+                    throw e;
+                }
+                LockSupport.parkNanos(REST_AFTER_CONFLICT.multipliedBy(tries).toNanos());
+            }
+        }
+    }
+
+    private boolean tryToPut(String name, Upload contents) throws IOException {
         String key = keyOf(name);
         // It closes the stream.
         String md5 = Md5Utils.md5AsBase64(contents.source().open());

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.SdkSystemSetting;
 
 class FaultyBucketTest {
     private static final List<String> NAMES =
@@ -47,6 +48,24 @@ class FaultyBucketTest {
             bucket.objects.put("log/" + name, new byte[1]);
             bucket.objects.put("log/0" + name + "/deeper", new byte[1]);
         }
+    }
+
+    @Test
+    void aWriteThatMeetsAnotherIsRepeatedButNotForEver() throws IOException {
+        bucket.fault = call -> bucket.calls.get() == 1 && FakeBucket.refuse(call, 409, "ConditionalRequestConflict");
+        assertThat(store.putOnce("new", new byte[1])).isTrue();
+        assertThat(bucket.objects).containsKey("new");
+
+        bucket.fault = call -> FakeBucket.refuse(call, 409, "ConditionalRequestConflict");
+        assertThatIOException().isThrownBy(() -> store.putOnce("other", new byte[1]));
+    }
+
+    @Test
+    void theLibraryTakesNoEndpointFromTheEnvironment() throws IOException {
+        store.list("log", "", 1);
+
+        assertThat(SdkSystemSetting.AWS_IGNORE_CONFIGURED_ENDPOINT_URLS.getBooleanValue())
+                .contains(true);
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster.start;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.HandOut;
@@ -12,6 +13,7 @@ import dev.tallowpay.control.admin.NoAnswerException;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Identity;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.List;
@@ -26,9 +28,14 @@ public record Founding(Cluster cluster) {
     public void alone() {
         requireNoPast();
         Copies.requireOwnPorts(cluster);
-        new FoundingPermit(cluster).take().ifPresent(obstacle -> {
-            throw new InputException(obstacle);
-        });
+        try {
+            new FoundingPermit(cluster).take().ifPresent(obstacle -> {
+                throw new InputException(obstacle);
+            });
+        } catch (IOException e) {
+            // It is no mistake of the input, so a supervisor tries again.
+            throw new ClusterException(String.valueOf(e.getMessage()));
+        }
         cluster.folder().view().keep(charter());
         cluster.reload();
     }
@@ -53,6 +60,8 @@ public record Founding(Cluster cluster) {
             return obstacle;
         } catch (NoAnswerException e) {
             return Optional.of("a new cluster begins once all its hosts are there, but " + e.getMessage());
+        } catch (IOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

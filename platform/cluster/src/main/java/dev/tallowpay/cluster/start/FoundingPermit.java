@@ -19,13 +19,19 @@ import java.util.Optional;
 record FoundingPermit(Cluster cluster) {
     private static final Duration VALID_FOR = Duration.ofHours(1);
 
-    /** Returns what is in the way, if anything is. The same folder can take it again. */
-    Optional<String> take() {
+    /**
+     * Returns what is in the way, if anything is. The same folder can take it again.
+     *
+     * @throws IOException if the archive fails, which may pass
+     */
+    Optional<String> take() throws IOException {
         HandOut handOut = new HandOut(cluster.folder());
-        return handOut.issued()
-                .flatMap(issued -> expiry(issued)
-                        .or(() -> ArchiveSettings.of(cluster.view())
-                                .flatMap(archive -> claim(handOut, archive.location()))));
+        Optional<Instant> issued = handOut.issued();
+        Optional<String> expiry = issued.flatMap(FoundingPermit::expiry);
+        Optional<ArchiveSettings> archive = ArchiveSettings.of(cluster.view());
+        return issued.isEmpty() || expiry.isPresent() || archive.isEmpty()
+                ? expiry
+                : claim(handOut, archive.get().location());
     }
 
     private static Optional<String> expiry(Instant issued) {
@@ -35,7 +41,7 @@ record FoundingPermit(Cluster cluster) {
                 .filter(_ -> Duration.between(issued, Instant.now()).abs().compareTo(VALID_FOR) > 0);
     }
 
-    private Optional<String> claim(HandOut handOut, ArchiveLocation location) {
+    private Optional<String> claim(HandOut handOut, ArchiveLocation location) throws IOException {
         try (ObjectStore archive = location.open()) {
             return archive.putOnce(
                             "founded/" + handOut.id().orElseThrow(),
@@ -43,7 +49,7 @@ record FoundingPermit(Cluster cluster) {
                     ? Optional.empty()
                     : Optional.of(taken(location));
         } catch (IOException e) {
-            return Optional.of("a new cluster begins once its archive can be written: " + e.getMessage());
+            throw new IOException("a new cluster begins once its archive can be written: " + e.getMessage(), e);
         }
     }
 

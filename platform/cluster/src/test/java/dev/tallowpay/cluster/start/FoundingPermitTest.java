@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.folder.HandOut;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
@@ -40,7 +41,9 @@ class FoundingPermitTest {
         Cluster first = init(", archive: {url: " + archive + "}", Instant.now());
         Folders.copy(first.dir(), dir.resolve("copy"));
         Cluster copy = Cluster.open(dir.resolve("copy"));
-        assertThatThrownBy(new Founding(first)::alone).hasMessageContaining("once its archive can be written");
+        assertThatThrownBy(new Founding(first)::alone)
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContaining("once its archive can be written");
         Files.createDirectory(archive);
 
         assertThat(new FoundingPermit(first).take()).isEmpty();

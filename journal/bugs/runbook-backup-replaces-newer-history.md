@@ -10,4 +10,4 @@
 
 **Test.** The second half of `RestoreTest.aBackupIsNotReplacedByOlderData` failed before.
 
-**Limit.** A snapshot of running machines, memory included, needs no election, and leaves no such mark.
+**With memory.** A snapshot of running machines needs no election, and leaves no such mark. So the guard also compares the checksum of the old backup's last entry with that of the new checkpoint's entry at that index. The test's last step takes the lineage away to show it; no real snapshot of memory was tried.

@@ -4,9 +4,12 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.store.folder.LineageFile;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -151,6 +154,17 @@ class RestoreTest extends CommandTest {
             assertThat(b.resolve("blobs").toFile().list())
                     .as("what the failed backup fetched is freed")
                     .containsExactlyInAnyOrder(blobs);
+
+            // Machines that go back with their memory leave no mark in the lineage either.
+            for (JsonNode file : new ObjectMapper()
+                    .readTree(b.resolve("backup.json").toFile())
+                    .findParents("blob")) {
+                if (file.path("name").asText().equals(LineageFile.NAME)) {
+                    Files.delete(b.resolve("blobs").resolve(file.path("blob").asText()));
+                }
+            }
+            assertThat(tallowpay("backup", "--dir", d, "--out", b).err())
+                    .contains("store group 0 has gone another way");
         }
     }
 

@@ -10,12 +10,10 @@ import dev.tallowpay.cluster.seed.Blueprint;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.cut.PinnedFile;
-import dev.tallowpay.store.folder.LineageFile;
 import dev.tallowpay.store.history.HistoryFiles;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
@@ -24,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -97,7 +94,7 @@ public final class Backup {
                     cut.began().toString(),
                     blueprint,
                     List.copyOf(Shards.each(cut.groups(), backup::copy).values()));
-            backup.requireSameHistory(contents.byGroup(), last, out);
+            backup.requireSameHistory(contents.byGroup(), last, cluster.view().getFoundingGroups(), out);
             folder.commit(contents);
             return new Result(cut.began(), contents.bytes(), fetchedBytes.get());
         });
@@ -132,33 +129,20 @@ public final class Backup {
     }
 
     /** It stays so when the group's log has grown past the backup's again. */
-    private void requireSameHistory(Map<Integer, Contents.Shard> now, Map<Integer, Contents.Shard> last, Path out)
+    private void requireSameHistory(
+            Map<Integer, Contents.Shard> now, Map<Integer, Contents.Shard> last, int foundingGroups, Path out)
             throws IOException {
         for (int shard : cut.groups()) {
             if (!last.containsKey(shard)) {
                 continue;
             }
-            Optional<Path> later = lineage(Objects.requireNonNull(now.get(shard)));
-            Optional<Path> earlier = lineage(last.get(shard));
-            if (later.isPresent()
-                    && earlier.isPresent()
-                    && LineageFile.partsFrom(
-                            later.get(), earlier.get(), last.get(shard).index())) {
+            if (new Succession(blobs, shard, foundingGroups, last.get(shard), Objects.requireNonNull(now.get(shard)))
+                    .isBroken()) {
                 throw new ClusterException(
                         "store group %s has gone another way than in %s, so it has lost history. Restore that backup, or give a new folder"
                                 .formatted(shard, out));
             }
         }
-    }
-
-    private Optional<Path> lineage(Contents.Shard shard) throws IOException {
-        for (Contents.Item item : shard.files()) {
-            Path file = blobs.dir().resolve(item.blob());
-            if (item.name().equals(LineageFile.NAME) && Files.exists(file) && blobs.intact(item.blob())) {
-                return Optional.of(file);
-            }
-        }
-        return Optional.empty();
     }
 
     private Contents.Shard copy(int shard) throws IOException {

@@ -36,6 +36,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -101,6 +102,12 @@ public final class SavedState implements AutoCloseable {
     /** The group's time at its last entry. */
     public long timeMs() {
         return record.getTimeMs();
+    }
+
+    /** Of an entry that it has applied. Those of the formats before 4 have none. */
+    public OptionalInt checksumOf(long index) {
+        OptionalInt checksum = new EntryChecksums(table, record.getAppliedIndex()).forAQuery(index);
+        return checksum.orElse(0) == 0 ? OptionalInt.empty() : checksum;
     }
 
     /** The other groups that it still settles with. A cut that lacks any of them is none. */

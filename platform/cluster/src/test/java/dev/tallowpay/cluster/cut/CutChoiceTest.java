@@ -109,6 +109,19 @@ class CutChoiceTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
+    void anOutageOfOneGroupThatHasEndedHoldsNoOtherBack(int down) throws IOException {
+        ship(two(cluster(1)), down, 100, 200);
+        ship(two(cluster(1)), down, 300, 400);
+        ship(two(cluster(1)), 1 - down, 100, 400);
+
+        assertThat(upTo(280).cut().time()).isEqualTo(at(280));
+        assertThat(upTo(280).cut().behind()).isEqualTo(Map.of(down, at(200)));
+        assertThat(upTo(205).cut().time()).isEqualTo(at(200));
+        assertThat(upTo(300).cut().behind()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
     void aGroupThatAwaitsItsAcceptLossComesFromTheClusterBefore(int down) throws IOException {
         ship(two(cluster(1)), down, 100, 200);
         ship(two(cluster(1)), 1 - down, 100, 300);

@@ -177,7 +177,7 @@ public final class ArchivedCluster {
         return cutOf(meet(latest.toEpochMilli(), FIRST_GROUP, Map.of()));
     }
 
-    /** Like {@link #cut}, but a group whose log ends well before the others' does not hold them back. */
+    /** Like {@link #cut}, but a group whose log stops well before that time does not hold them back. */
     public Optional<ArchivedCut> fullestCut(Instant latest) throws IOException {
         return cutOf(fullestMeeting(latest));
     }
@@ -188,11 +188,11 @@ public final class ArchivedCluster {
     }
 
     private Optional<Meeting> fullestMeeting(Instant latest) throws IOException {
-        SortedMap<Integer, Instant> ends = ends();
+        Set<Integer> groups = lastGroups();
         long timeMs = latest.toEpochMilli();
         // Who is behind depends on the cut's own time alone, so that asking for that time gives the same cut.
-        for (Map<Integer, Last> behind = behind(ends, timeMs); !behind.isEmpty(); behind = behind(ends, timeMs)) {
-            Optional<Meeting> others = meetWithout(behind, ends.keySet(), timeMs);
+        for (Map<Integer, Last> behind = behind(groups, timeMs); !behind.isEmpty(); behind = behind(groups, timeMs)) {
+            Optional<Meeting> others = meetWithout(behind, groups, timeMs);
             if (others.isEmpty()) {
                 break;
             }
@@ -216,15 +216,16 @@ public final class ArchivedCluster {
         return meetings.stream().max(Comparator.comparingLong(Meeting::timeMs));
     }
 
-    private Map<Integer, Last> behind(Map<Integer, Instant> ends, long timeMs) throws IOException {
+    /** Its log may go on after a gap, if the group was down or cut off only for a while. */
+    private Map<Integer, Last> behind(Set<Integer> known, long timeMs) throws IOException {
         Map<Integer, Last> behind = new TreeMap<>();
-        for (Map.Entry<Integer, Instant> end : ends.entrySet()) {
-            ArchivedLog log = log(end.getKey());
-            if (end.getValue().plus(ContinuousBackup.USUAL_LAG).toEpochMilli() <= timeMs) {
-                log.reach(timeMs).ifPresent(last -> behind.put(end.getKey(), new Last(log, last)));
-            }
+        for (int group : known) {
+            ArchivedLog log = log(group);
+            log.reach(timeMs)
+                    .filter(last -> last.timeMs() + ContinuousBackup.USUAL_LAG.toMillis() < timeMs)
+                    .ifPresent(last -> behind.put(group, new Last(log, last)));
         }
-        Set<Integer> groups = new TreeSet<>(ends.keySet());
+        Set<Integer> groups = new TreeSet<>(known);
         groups.addAll(inherited().keySet());
         for (int group : groups) {
             Optional<Last> waiting = awaitingAcceptance(group, timeMs);

@@ -81,6 +81,13 @@ final class ArchivedLog {
         return standIns;
     }
 
+    /** Of the same timeline. */
+    Optional<BaseName> baseBefore(BaseName base) {
+        return bases.subList(0, Math.max(0, bases.indexOf(base))).reversed().stream()
+                .filter(earlier -> earlier.timeline().equals(base.timeline()))
+                .findFirst();
+    }
+
     Optional<BaseName> firstBase() {
         return bases.stream().findFirst();
     }

@@ -65,11 +65,30 @@ public final class GroupRestore {
      */
     public long into(Path folder) throws IOException {
         Path root = folder.resolve("replaying");
+        for (BaseName from = base; ; ) {
+            LogReplay replay;
+            try {
+                replay = new LogReplay(log, from, foundingGroups, root);
+            } catch (DamagedArchiveException damage) {
+                from = log.baseBefore(from).filter(_ -> !chunks.isEmpty()).orElseThrow(() -> damage);
+                Folders.delete(root);
+                continue;
+            }
+            return finish(replay, from, root, folder);
+        }
+    }
+
+    /** An earlier base, with more of the log, stands in for one that is damaged. */
+    private List<ChunkName> chunksFrom(BaseName from) throws IOException {
+        return from.equals(base) ? chunks : log.chunksTo(new ArchivedLog.Reach(cutMs, chunks.getLast(), from));
+    }
+
+    private long finish(LogReplay replay, BaseName from, Path root, Path folder) throws IOException {
         Path checkpoint = root.resolve("checkpoint");
         long index;
-        try (LogReplay replay = new LogReplay(log, base, foundingGroups, root)) {
+        try (replay) {
             if (!base.timeline().equals(BaseName.STAND_IN)
-                    && !replay.until(chunks, batch -> Entries.timeAfter(0, batch) > cutMs)) {
+                    && !replay.until(chunksFrom(from), batch -> Entries.timeAfter(0, batch) > cutMs)) {
                 throw new DamagedArchiveException("the log of store group " + objects.group() + " ends before the cut");
             }
             requireKnownHolders(replay.state().parts().holdings.placement());

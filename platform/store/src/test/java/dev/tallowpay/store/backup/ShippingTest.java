@@ -257,6 +257,26 @@ class ShippingTest {
         assertNextPaymentIsRestored();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bases", "pieces"})
+    void anEarlierBaseStandsInForADamagedOne(String folder) throws Exception {
+        shipAll();
+        List<Path> ofTheFirst = filesIn(folder);
+        pay(0);
+        nowMs += 24 * HOUR;
+        shipAll();
+        pay(0);
+        long paid = nowMs;
+        shipAll();
+        assertThat(objects(0).bases()).hasSize(2);
+        List<Path> ofTheSecond = filesIn(folder).stream()
+                .filter(file -> !ofTheFirst.contains(file))
+                .toList();
+        Files.writeString(ofTheSecond.getLast(), "wrong");
+
+        assertThat(restore(nowMs)).isGreaterThanOrEqualTo(paid);
+    }
+
     @Test
     void aPieceThatCannotBeReadStopsNoBase() throws Exception {
         shipAll();

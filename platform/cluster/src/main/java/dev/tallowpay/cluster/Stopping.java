@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.process.Standbys;
 import dev.tallowpay.cluster.process.StopMarks;
+import dev.tallowpay.cluster.remote.LastUploads;
 import dev.tallowpay.rpc.Tier;
 import java.util.Collection;
 
@@ -19,8 +20,15 @@ public final class Stopping {
 
     /** Callers first, and the control group last. */
     public void drain(Collection<? extends Daemon> daemons) {
+        drain(daemons, () -> {});
+    }
+
+    private void drain(Collection<? extends Daemon> daemons, Runnable beforeTheStore) {
         hold(daemons);
         for (Tier tier : Tier.values()) {
+            if (tier == Tier.STORE) {
+                beforeTheStore.run();
+            }
             processes.terminate(daemons.stream()
                     .filter(daemon -> daemon.kind().equals(tier.label()))
                     .toList());
@@ -40,7 +48,7 @@ public final class Stopping {
             cluster.folder().whileLocked(standbys::dismissAll);
         }
         cluster.reload();
-        drain(cluster.localSlots());
+        drain(cluster.localSlots(), new LastUploads(cluster)::await);
         processes.terminateAll();
     }
 

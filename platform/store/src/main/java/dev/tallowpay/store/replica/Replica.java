@@ -122,7 +122,8 @@ public final class Replica implements Role {
 
     @Override
     public Console console() {
-        return leaving.before(parts.comparison.before(parts.console));
+        var lastUpload = new LastUpload(parts.raft, parts.shipped, parts.backup, loop);
+        return leaving.before(lastUpload.before(parts.comparison.before(parts.console)));
     }
 
     /** Blocks until the state is in this new folder. Not for the loop. */

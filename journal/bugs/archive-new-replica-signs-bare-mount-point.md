@@ -12,4 +12,4 @@
 
 **Cost.** If all replicas are replaced before any has reached the folder, the operator must make the sign, as the error says.
 
-**Limit.** When a cluster first gets the folder, the share has no sign either, so a bare mount point passes for it.
+**Limit.** When a cluster first gets the folder, the share has no sign either, so a bare mount point passed for it [until two hosts had to see it](ops-bare-mount-swallows-backup.md).

@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
 
@@ -26,6 +28,9 @@ public record ArchiveLocation(
         @Nullable String region,
         @Nullable String endpoint,
         @Nullable String credentialsFile) {
+    /** So many {@link #words} it has. */
+    public static final int WORDS = 4;
+
     private static final Pattern S3_URL = Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.+?))??/?");
 
     /** Longer than a bucket takes to make room for more requests, or a router to restart. */
@@ -60,6 +65,24 @@ public record ArchiveLocation(
 
     public static ArchiveLocation of(Path folder) {
         return new ArchiveLocation(folder.toAbsolutePath().toString(), null, null, null);
+    }
+
+    /** Of its {@link #words}. */
+    public static ArchiveLocation ofWords(List<String> words) {
+        require(words.size() == WORDS, "an archive's location has " + WORDS + " parts");
+        return new ArchiveLocation(words.get(0), given(words.get(1)), given(words.get(2)), given(words.get(3)));
+    }
+
+    /** Its parts, with an empty word for each that it lacks. */
+    public List<String> words() {
+        return Stream.of(url, region, endpoint, credentialsFile)
+                .map(word -> Objects.requireNonNullElse(word, ""))
+                .toList();
+    }
+
+    /** The same for locations that differ only in region, credentials or spare slashes. It asks nothing of the archive. */
+    public String placeName() {
+        return (Objects.requireNonNullElse(endpoint, "") + "/" + url + "/").replaceAll("/+", "/");
     }
 
     public boolean isFolder() {
@@ -128,6 +151,10 @@ public record ArchiveLocation(
         } catch (SdkClientException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    private static @Nullable String given(String word) {
+        return word.isEmpty() ? null : word;
     }
 
     private static void require(boolean holds, String otherwise) {

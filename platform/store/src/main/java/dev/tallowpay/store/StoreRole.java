@@ -12,6 +12,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.archive.ArchiveTrial;
+import dev.tallowpay.store.archive.MarkArchive;
 import dev.tallowpay.store.archive.SegmentArchive;
 import dev.tallowpay.store.backup.ArchivedTail;
 import dev.tallowpay.store.folder.DamagedFolderException;
@@ -88,7 +89,8 @@ public final class StoreRole implements Role {
         int founding = node.roster().slots().foundingShards();
         List<Integer> voters = group.voters();
         return Optional.ofNullable(replica).map(running -> (lastWrite, asFarAsReadable, scratch, checkpoint) -> {
-            try (var archive = new SegmentArchive(folder, group::archive, new PrometheusRegistry())) {
+            try (var archive = new SegmentArchive(folder, group::archive, group::viewpoint, new PrometheusRegistry())) {
+                new MarkArchive(archive).requirePresentPlace();
                 running.checkpoint(StateFiles.live(scratch));
                 return new ArchivedTail(
                                 archive.store(),
@@ -189,7 +191,7 @@ public final class StoreRole implements Role {
     private Role open() throws IOException {
         folder.check();
         DeferredRegistry metrics = new DeferredRegistry();
-        var archive = new SegmentArchive(folder, group::archive, metrics);
+        var archive = new SegmentArchive(folder, group::archive, group::viewpoint, metrics);
         if (!folder.hasData() && !group.foundsTheCluster()) {
             archive.joinLate();
         }

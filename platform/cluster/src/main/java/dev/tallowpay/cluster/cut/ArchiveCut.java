@@ -5,6 +5,8 @@ import dev.tallowpay.archive.ObjectStore;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.seed.Blueprint;
 import dev.tallowpay.cluster.topology.Topology;
+import dev.tallowpay.store.archive.ArchiveSettings;
+import dev.tallowpay.store.archive.Signpost;
 import dev.tallowpay.store.backup.ArchivedCluster;
 import dev.tallowpay.store.backup.GroupRestore;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,10 +49,30 @@ public final class ArchiveCut implements SavedCut {
             throws IOException {
         ObjectStore store = location.openPatiently();
         try {
-            return new ArchiveCut(location, store, CutChoice.in(store, cluster, to), leaveHistory);
+            var cut = new ArchiveCut(location, store, CutChoice.in(store, cluster, to), leaveHistory);
+            if (to.map(cut.lastHeard()::isBefore).orElse(true)) {
+                cut.requireLastPlace();
+            }
+            return cut;
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;
+        }
+    }
+
+    /** The cluster may have known this place by another name, which its view then has. */
+    private void requireLastPlace() throws IOException {
+        long id = choice.cut().view().getIdentity().getCluster();
+        ArchiveLocation known = ArchiveSettings.of(choice.cut().view())
+                .map(ArchiveSettings::location)
+                .orElse(location);
+        for (ArchiveLocation place : List.of(location, known)) {
+            Optional<ArchiveLocation> destination = new Signpost(store, id, place).destination();
+            if (destination.isPresent() && !destination.get().isSamePlace(location)) {
+                throw new InputException(
+                        "cluster %s has moved its archive to %s, so restore from there. To do without its writes since the move, give --to %s"
+                                .formatted(cluster(), destination.get().url(), time()));
+            }
         }
     }
 

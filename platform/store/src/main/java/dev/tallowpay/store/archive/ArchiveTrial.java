@@ -8,12 +8,10 @@ import dev.tallowpay.rpc.Console;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets {@code apply} ask a store node whether it could use an archive, since only the node has its own environment, files, mounts
@@ -27,13 +25,14 @@ public final class ArchiveTrial {
     private ArchiveTrial() {}
 
     public static String[] command(ArchiveLocation location) {
-        return Stream.of(COMMAND, location.url(), location.region(), location.endpoint(), location.credentialsFile())
-                .map(word -> Objects.requireNonNullElse(word, ""))
-                .toArray(String[]::new);
+        return Stream.concat(Stream.of(COMMAND), location.words().stream()).toArray(String[]::new);
     }
 
     public static Console beside(Console others) {
-        return words -> words.size() == 5 && words.getFirst().equals(COMMAND) ? answer(words) : others.answer(words);
+        return words ->
+                words.size() == 1 + ArchiveLocation.WORDS && words.getFirst().equals(COMMAND)
+                        ? answer(words)
+                        : others.answer(words);
     }
 
     /** For this process. It only reads, and may take long. */
@@ -48,15 +47,10 @@ public final class ArchiveTrial {
 
     private static CompletableFuture<byte[]> answer(List<String> words) {
         return CompletableFuture.supplyAsync(
-                        () -> obstacle(new ArchiveLocation(
-                                        words.get(1), given(words.get(2)), given(words.get(3)), given(words.get(4))))
+                        () -> obstacle(ArchiveLocation.ofWords(words.subList(1, words.size())))
                                 .orElse(""),
                         Thread.ofPlatform().name("archive-trial").daemon()::start)
                 .completeOnTimeout("no answer in " + LONGEST.toSeconds() + " s", LONGEST.toSeconds(), TimeUnit.SECONDS)
                 .thenApply(obstacle -> obstacle.getBytes(UTF_8));
-    }
-
-    private static @Nullable String given(String word) {
-        return word.isEmpty() ? null : word;
     }
 }

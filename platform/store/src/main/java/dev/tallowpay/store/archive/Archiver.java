@@ -39,6 +39,7 @@ public final class Archiver implements AutoCloseable {
     }
 
     private final SegmentArchive archive;
+    private final ArchiveMoves moves;
     private final Sharing sharing;
     private final Group group;
     private final Thread thread = Thread.ofPlatform().name("archive").daemon().unstarted(this::run);
@@ -48,6 +49,7 @@ public final class Archiver implements AutoCloseable {
 
     public Archiver(SegmentArchive archive, Group group, Sharing sharing, Path dataDir, PrometheusRegistry metrics) {
         this.archive = archive;
+        moves = new ArchiveMoves(archive, dataDir.resolve("archive-places"));
         this.group = group;
         this.sharing = sharing;
         GaugeWithCallback.builder()
@@ -65,6 +67,7 @@ public final class Archiver implements AutoCloseable {
     }
 
     public void start() {
+        moves.start();
         thread.start();
     }
 
@@ -72,6 +75,7 @@ public final class Archiver implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        moves.close();
         thread.interrupt();
     }
 

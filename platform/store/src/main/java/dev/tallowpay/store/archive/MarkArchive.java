@@ -1,13 +1,16 @@
 package dev.tallowpay.store.archive;
 
+import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
 import dev.tallowpay.control.state.StateMachine;
 import dev.tallowpay.control.wire.LogPosition;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -24,11 +27,13 @@ public final class MarkArchive {
     /** Sorts between the folders {@code after-…} and the marks. A bucket would page through all those folders, however many. */
     private static final String PAST_THE_FOLDERS = "b";
 
+    private record Added(Optional<ArchiveLocation> place, LogPosition mark) {}
+
     private final SegmentArchive archive;
 
     private LogPosition head = LogPosition.getDefaultInstance();
     private int followers = PER_FOLDER;
-    private volatile LogPosition added = LogPosition.getDefaultInstance();
+    private volatile Added added = new Added(Optional.empty(), LogPosition.getDefaultInstance());
 
     public MarkArchive(SegmentArchive archive) {
         this.archive = archive;
@@ -42,9 +47,11 @@ public final class MarkArchive {
         return settings().isPresent();
     }
 
-    /** Whether it is beyond all that were added through this object. */
+    /** Whether it is beyond all that were added to the present place through this object. */
     public boolean isNews(LogPosition mark) {
-        return StateMachine.isAhead(mark, added);
+        Added last = added;
+        return StateMachine.isAhead(
+                mark, last.place().equals(place()) ? last.mark() : LogPosition.getDefaultInstance());
     }
 
     /** Does nothing unless it {@link #isNews}. */
@@ -52,7 +59,8 @@ public final class MarkArchive {
         if (!isNews(mark)) {
             return;
         }
-        if (followers < PER_FOLDER && mark.getTerm() == head.getTerm() && hasHead()) {
+        Optional<ArchiveLocation> place = place();
+        if (place.equals(added.place()) && followers < PER_FOLDER && mark.getTerm() == head.getTerm() && hasHead()) {
             archive.store().putOnce(folderAfter(nameOf(head)) + "/" + nameOf(mark), new byte[0]);
             followers++;
         } else {
@@ -60,12 +68,52 @@ public final class MarkArchive {
             head = mark;
             followers = 0;
         }
-        added = mark;
+        added = new Added(place, mark);
     }
 
-    /** The origin if there is none. Any thread may ask. */
+    /**
+     * The origin if there is none. Any thread may ask.
+     *
+     * @throws MovedArchiveException if the archive has left this place
+     */
     public LogPosition latest() throws IOException {
-        ObjectStore store = archive.store();
+        requirePresentPlace();
+        return latestIn(archive.store());
+    }
+
+    /** Throws {@link MovedArchiveException} if the archive has left the place that the view names. */
+    public void requirePresentPlace() throws IOException {
+        Signpost signpost = archive.signpost();
+        Optional<ArchiveLocation> destination = signpost.destination();
+        if (destination.isPresent()) {
+            throw follow(signpost, destination.get());
+        }
+    }
+
+    /** As far as the places can be read. */
+    private MovedArchiveException follow(Signpost first, ArchiveLocation destination) {
+        Set<ArchiveLocation> seen = new HashSet<>(Set.of(first.place()));
+        ArchiveLocation place = destination;
+        LogPosition mark = LogPosition.getDefaultInstance();
+        while (seen.add(place)) {
+            try (ObjectStore store = archive.visit(place)) {
+                mark = latestIn(store);
+                place = archive.signpostIn(store, place)
+                        .destination()
+                        .filter(next -> !seen.contains(next))
+                        .orElse(place);
+            } catch (IOException outOfReach) {
+                break;
+            }
+        }
+        return new MovedArchiveException(first, place, mark);
+    }
+
+    private Optional<ArchiveLocation> place() {
+        return settings().map(ArchiveSettings::location);
+    }
+
+    private LogPosition latestIn(ObjectStore store) throws IOException {
         Optional<String> last = first(store, heads(), PAST_THE_FOLDERS);
         return last.isEmpty()
                 ? LogPosition.getDefaultInstance()

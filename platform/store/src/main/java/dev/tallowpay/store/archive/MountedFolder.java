@@ -6,6 +6,7 @@ import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
 import dev.tallowpay.archive.Upload;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.files.Sha256;
 import dev.tallowpay.store.folder.DataFolder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,20 +17,30 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An archive in a folder, which may be a mount point without its share. The replicas that are there when the cluster gets the folder
- * leave a sign in it, and remember that. From then on, and for any later replica, a folder without the sign is an archive that is down.
+ * leave a sign in it, once two of their hosts have seen the same folder, and remember that. From then on, and for any later replica, a folder without the sign is an archive that is down.
+ * Closing it fails the calls that are under way.
  */
 public final class MountedFolder implements ObjectStore {
     private final ObjectStore store;
     private final String sign;
     private final Path signFile;
     private final @Nullable Path memory;
+    private final Supplier<Viewpoint> viewpoint;
+    private final AbandonableCalls calls = new AbandonableCalls();
     private boolean remembered;
 
     private MountedFolder(ArchiveLocation location, long cluster, @Nullable Path memory) {
+        this(location, cluster, memory, () -> Viewpoint.ONLY_HOST);
+    }
+
+    private MountedFolder(
+            ArchiveLocation location, long cluster, @Nullable Path memory, Supplier<Viewpoint> viewpoint) {
+        this.viewpoint = viewpoint;
         store = location.open();
         sign = signOf(cluster);
         signFile = Path.of(location.url(), sign);
@@ -37,9 +48,9 @@ public final class MountedFolder implements ObjectStore {
     }
 
     /** A bucket needs no sign. */
-    static ObjectStore open(ArchiveLocation location, DataFolder replica) {
+    static ObjectStore open(ArchiveLocation location, DataFolder replica, Supplier<Viewpoint> viewpoint) {
         return location.isFolder()
-                ? new MountedFolder(location, replica.seat().cluster(), replica.archiveSign())
+                ? new MountedFolder(location, replica.seat().cluster(), replica.archiveSign(), viewpoint)
                 : location.open();
     }
 
@@ -72,7 +83,11 @@ public final class MountedFolder implements ObjectStore {
         return signFile.toString().getBytes(UTF_8);
     }
 
-    synchronized void signOnce() throws IOException {
+    void getToKnow() throws IOException {
+        calls.run(this::mounted);
+    }
+
+    private synchronized void signOnce() throws IOException {
         byte[] note = note();
         if (!remembered
                 && memory != null
@@ -85,48 +100,79 @@ public final class MountedFolder implements ObjectStore {
                     require(earlier);
                 }
             }
-            store.putOnce(sign, new byte[0]);
+            if (Files.notExists(signFile)) {
+                requireShared();
+                store.putOnce(sign, new byte[0]);
+            }
+            calls.requireOpen();
             Folders.replace(memory, note);
         }
         remembered = true;
     }
 
+    /** A share has no sign at first either, but only one host sees a bare mount point. */
+    private void requireShared() throws IOException {
+        Viewpoint own = viewpoint.get();
+        if (own.isOnlyHost()) {
+            return;
+        }
+        String hosts = sign + "-on";
+        String name = Sha256.of(own.host().getBytes(UTF_8));
+        store.putOnce(hosts + "/" + name, new byte[0]);
+        if (store.list(hosts, "", Integer.MAX_VALUE).stream()
+                .noneMatch(other -> other.length() == name.length() && !other.equals(name))) {
+            throw new IOException(
+                    "no other host has seen this archive's folder, so its share may not be mounted here. If it is, and the others are lost, create "
+                            + signFile);
+        }
+    }
+
     @Override
     public boolean putOnce(String name, Upload contents) throws IOException {
-        boolean right = mounted().putOnce(name, contents);
-        mounted();
-        return right;
+        return calls.run(() -> {
+            boolean right = mounted().putOnce(name, contents);
+            mounted();
+            return right;
+        });
     }
 
     @Override
     public InputStream get(String name) throws IOException {
-        return mounted().get(name);
+        return calls.stream(() -> mounted().get(name));
     }
 
     /** Callers check what they read, and need history even from a share that takes no sign. */
     @Override
     public byte[] get(String name, long offset, int bytes) throws IOException {
-        try {
-            return store.get(name, offset, bytes);
-        } catch (NoSuchFileException e) {
-            return mounted().get(name, offset, bytes);
-        }
+        return calls.run(() -> {
+            try {
+                return store.get(name, offset, bytes);
+            } catch (NoSuchFileException e) {
+                return mounted().get(name, offset, bytes);
+            }
+        });
     }
 
     @Override
     public List<String> list(String folder, String after, int limit) throws IOException {
-        List<String> names = mounted().list(folder, after, limit);
-        mounted();
-        return names;
+        return calls.run(() -> {
+            List<String> names = mounted().list(folder, after, limit);
+            mounted();
+            return names;
+        });
     }
 
     @Override
     public void delete(String name) throws IOException {
-        mounted().delete(name);
+        calls.run(() -> {
+            mounted().delete(name);
+            return name;
+        });
     }
 
     @Override
     public void close() {
+        calls.close();
         store.close();
     }
 

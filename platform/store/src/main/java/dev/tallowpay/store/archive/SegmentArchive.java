@@ -47,12 +47,15 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
 
     /** The settings may change at any time. */
     public SegmentArchive(
-            DataFolder replica, Supplier<Optional<ArchiveSettings>> settings, PrometheusRegistry metrics) {
+            DataFolder replica,
+            Supplier<Optional<ArchiveSettings>> settings,
+            Supplier<Viewpoint> viewpoint,
+            PrometheusRegistry metrics) {
         this(
                 replica.seat().cluster(),
                 replica.seat().shard(),
                 settings,
-                location -> MountedFolder.open(location, replica),
+                location -> MountedFolder.open(location, replica, viewpoint),
                 metrics);
     }
 
@@ -96,7 +99,7 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
     /** A follower too must know the folder, before it first leads or drops a copy. */
     void getToKnow() throws IOException {
         if (settings().isPresent() && store() instanceof MountedFolder folder) {
-            folder.signOnce();
+            folder.getToKnow();
         }
     }
 
@@ -203,19 +206,50 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
         return String.format(Locale.ROOT, "%016x/%d", cluster, group);
     }
 
-    public synchronized ObjectStore store() throws IOException {
+    public ObjectStore store() throws IOException {
+        return present().store();
+    }
+
+    private synchronized Opened present() throws IOException {
         ArchiveLocation location = settings()
                 .orElseThrow(() -> new IOException("the topology names no archive"))
                 .location();
         if (opened == null || !opened.location().equals(location)) {
             close();
-            try {
-                opened = new Opened(location, opener.apply(location));
-            } catch (IllegalArgumentException e) {
-                throw new IOException("cannot open the archive " + location.url() + ": " + e.getMessage(), e);
-            }
+            opened = new Opened(location, open(location, opener));
         }
-        return opened.store();
+        return opened;
+    }
+
+    /** Fails the calls that still wait for it. */
+    synchronized void leaveFormerPlace() {
+        if (opened != null && !settings().map(ArchiveSettings::location).equals(Optional.of(opened.location()))) {
+            close();
+        }
+    }
+
+    /** For any place. It signs no folder, and the caller closes it. */
+    ObjectStore visit(ArchiveLocation place) throws IOException {
+        return open(place, location -> MountedFolder.openSigned(location, cluster));
+    }
+
+    Signpost signpostIn(ObjectStore store, ArchiveLocation place) {
+        return new Signpost(store, cluster, place);
+    }
+
+    /** That of the place in use. */
+    Signpost signpost() throws IOException {
+        Opened now = present();
+        return signpostIn(now.store(), now.location());
+    }
+
+    private static ObjectStore open(ArchiveLocation location, Function<ArchiveLocation, ObjectStore> opener)
+            throws IOException {
+        try {
+            return opener.apply(location);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("cannot open the archive " + location.url() + ": " + e.getMessage(), e);
+        }
     }
 
     private static void requireRight(boolean right) throws IOException {

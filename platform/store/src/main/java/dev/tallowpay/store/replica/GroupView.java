@@ -6,6 +6,7 @@ import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.raft.Placement;
 import dev.tallowpay.store.archive.ArchiveSettings;
+import dev.tallowpay.store.archive.Viewpoint;
 import dev.tallowpay.store.folder.Seat;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +64,11 @@ public final class GroupView {
     /** Any thread may ask. */
     public ClusterState view() {
         return view;
+    }
+
+    /** Any thread may ask. */
+    public Viewpoint viewpoint() {
+        return Viewpoint.of(view, node.getHost());
     }
 
     public Seat seat() {

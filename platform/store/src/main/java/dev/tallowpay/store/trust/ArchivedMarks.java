@@ -4,6 +4,7 @@ import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import dev.tallowpay.store.archive.MarkArchive;
+import dev.tallowpay.store.archive.MovedArchiveException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -149,6 +150,9 @@ public final class ArchivedMarks {
             return true;
         } catch (IOException | RuntimeException e) {
             LOG.log(Level.WARNING, "Cannot read the group''s mark from the archive: {0}", e.getMessage());
+            if (e instanceof MovedArchiveException moved) {
+                replica.execute(() -> heard.accept(moved.mark()));
+            }
             replica.execute(() -> outOfReach = true);
             return false;
         }

@@ -78,7 +78,7 @@ class MarkArchiveTest {
             leader.add(mark.setIndex(2).build());
 
             assertThat(leader.latest()).isEqualTo(mark.build());
-            assertThat(bucket.calls).as("two writes and three listings").hasValue(5);
+            assertThat(bucket.calls).as("two writes and four listings").hasValue(6);
         }
     }
 

@@ -53,6 +53,19 @@ class MountedFolderTest {
     }
 
     @Test
+    void aNewFolderIsUsedOnlyOnceASecondHostHasSeenIt() throws IOException {
+        Path share = Files.createDirectory(dir.resolve("share"));
+        ObjectStore bare = openOn("a", Files.createDirectory(dir.resolve("bare")));
+        ObjectStore first = openOn("b", share);
+
+        assertThatThrownBy(() -> first.putOnce("a/b", CONTENTS)).hasMessageContaining("no other host");
+        assertThatThrownBy(() -> openOn("b", share).putOnce("a/b", CONTENTS)).hasMessageContaining("no other host");
+        assertThat(openOn("c", share).putOnce("a/c", CONTENTS)).isTrue();
+        assertThat(first.putOnce("a/b", CONTENTS)).isTrue();
+        assertThatThrownBy(() -> bare.putOnce("a/b", CONTENTS)).hasMessageContaining("no other host");
+    }
+
+    @Test
     void aNewReplicaLeavesABareMountPointAlone() throws IOException {
         Files.move(mount, dir.resolve("share"));
         Files.createDirectory(mount);
@@ -73,7 +86,7 @@ class MountedFolderTest {
         MountedFolder.inherit(ArchiveLocation.of(mount), 1, restored);
         Path share = Files.move(mount, dir.resolve("share"));
         Files.createDirectory(mount);
-        ObjectStore store = MountedFolder.open(ArchiveLocation.of(mount), restored);
+        ObjectStore store = MountedFolder.open(ArchiveLocation.of(mount), restored, () -> Viewpoint.ONLY_HOST);
 
         assertThatThrownBy(() -> store.list("a", "", 1)).hasMessageContaining("not mounted");
         assertThat(mount).isEmptyDirectory();
@@ -83,8 +96,13 @@ class MountedFolderTest {
         assertThat(store.putOnce("a/b", CONTENTS)).isTrue();
     }
 
+    private ObjectStore openOn(String host, Path archive) throws IOException {
+        var folder = new DataFolder(Files.createTempDirectory(dir, host), new Seat(1, 0, 0));
+        return MountedFolder.open(ArchiveLocation.of(archive), folder, () -> new Viewpoint(host, false));
+    }
+
     private SegmentArchive start(Path archive) {
         var settings = Optional.of(new ArchiveSettings(ArchiveLocation.of(archive), 0));
-        return new SegmentArchive(replica, () -> settings, new PrometheusRegistry());
+        return new SegmentArchive(replica, () -> settings, () -> Viewpoint.ONLY_HOST, new PrometheusRegistry());
     }
 }

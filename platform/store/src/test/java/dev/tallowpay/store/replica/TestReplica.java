@@ -149,7 +149,7 @@ final class TestReplica extends ForwardingNode {
                             Converter.NONE,
                             Backlog.SMALL_HEAP_BYTES),
                     hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
-                    new SegmentArchive(folder, group::archive, metrics()),
+                    new SegmentArchive(folder, group::archive, group::viewpoint, metrics()),
                     SEGMENT_BYTES,
                     electionClock);
         } catch (IOException e) {

@@ -7,6 +7,7 @@ import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import dev.tallowpay.store.archive.Archiver;
 import dev.tallowpay.store.archive.SegmentArchive;
+import dev.tallowpay.store.archive.Viewpoint;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.Seat;
 import dev.tallowpay.store.history.History;
@@ -31,7 +32,10 @@ final class Uploads implements Archiver.Group, AutoCloseable {
     Uploads(Optional<String> folder, int shard, Path dataDir) {
         settings = folder.map(url -> new ArchiveSettings(new ArchiveLocation(url, null, null, null), 0));
         archive = new SegmentArchive(
-                new DataFolder(dataDir, new Seat(1, shard, 0)), () -> settings, new PrometheusRegistry());
+                new DataFolder(dataDir, new Seat(1, shard, 0)),
+                () -> settings,
+                () -> Viewpoint.ONLY_HOST,
+                new PrometheusRegistry());
         archiver = new Archiver(archive, this, () -> false, dataDir, new PrometheusRegistry());
     }
 

@@ -39,14 +39,12 @@ public final class Commands {
     private final Parts parts;
     private final Step step;
     private final Holdings holdings;
-    private final Bindings bindings;
     private boolean appliedAWrite;
 
     public Commands(Parts parts) {
         this.parts = parts;
         step = parts.step;
         holdings = parts.holdings;
-        bindings = new Bindings(parts.bars, parts.fences, parts.reprieves, parts.warrants, step);
     }
 
     /** Of the last entry. */
@@ -214,10 +212,10 @@ public final class Commands {
     private MoveAnswer move(MoveStep move, boolean answered) {
         Slots awaited = Slots.parse(move.getTake().getGranted()).minus(holdings.held());
         MoveAnswer.Builder answer = parts.moves.make(move, answered, parts.links.lostHistory()).toBuilder();
-        bindings.takeFrom(move.getTake());
+        parts.bindings.takeFrom(move.getTake());
         parts.losses.takeOldCopy(move.getTake(), awaited.within(holdings.held()));
         if (answer.hasShipment()) {
-            answer.setShipment(bindings.addTo(answer.getShipment()));
+            answer.setShipment(parts.bindings.addTo(answer.getShipment()));
         }
         return answer.build();
     }

@@ -67,6 +67,7 @@ public final class Parts {
     final Bars bars;
     final Warrants warrants;
     final Reprieves reprieves;
+    final Bindings bindings;
     final Writes writes;
     final RestoredEntries restored;
     final Checkouts checkouts;
@@ -110,6 +111,7 @@ public final class Parts {
         fees = new OwedFees(table, record);
         notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new Scratch());
         fences = new Fences(rows, notices, record);
+        bindings = new Bindings(bars, fences, reprieves, warrants, step);
         Payments payments = new Payments(postings, notices, fences, carts);
         Holds holds = new Holds(openHolds, shelves, notices, step);
         inbox = new Inbox(holdings, record, notices, links, outbox);
@@ -139,7 +141,7 @@ public final class Parts {
         if (step.format() >= KnownCommands.LOSS_FORMAT) {
             Slots.parse(old.getGranted()).stream().forEach(slot -> old.addLeftMs(holdings.leftMs(slot)));
         }
-        return old.build();
+        return bindings.addTo(old.build());
     }
 
     /** Whether it has no slot, and no notice that is not acknowledged. */

@@ -6,9 +6,13 @@ import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Move;
+import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Reprieve;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.ShipAgain;
+import dev.tallowpay.store.api.v4.Shipment;
+import dev.tallowpay.store.api.v4.ShipmentReceipt;
 import dev.tallowpay.store.commands.Reprieves;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +80,36 @@ class MovedBindingsTest {
         assertThat(third.ask(payWith(10)).getDecision().hasApplied()).isTrue();
     }
 
+    /** Its taker has lost the slots, and with them all that came with their first grant. */
+    @Test
+    void aCopyThatWasKeptCarriesThemAgain() {
+        first.ask(Build.command(Command.newBuilder().setFenceAll(9)));
+        move(SHOPPER, first, second, 1);
+
+        Shipment shipment = shipAgain(ShipAgain.newBuilder().setMove(moveOf(SHOPPER, 1)));
+        while (shipment.getGranted().isEmpty()) {
+            assertThat(shipment.getCopy()).isNotZero();
+            shipment = shipAgain(ShipAgain.newBuilder()
+                    .setReceipt(ShipmentReceipt.newBuilder()
+                            .setCopy(shipment.getCopy())
+                            .setSequence(shipment.getSequence())
+                            .setTaken(true)));
+        }
+
+        assertThat(shipment.getFencedThrough()).isEqualTo(9);
+    }
+
+    private Shipment shipAgain(ShipAgain.Builder step) {
+        return first.ask(Build.query(Query.newBuilder().setShipAgain(step)))
+                .getFindings()
+                .getShipment();
+    }
+
+    private static Move moveOf(String owner, int target) {
+        Slots slots = Slots.of(Stream.of(owner).mapToInt(Placement::slotOf));
+        return Move.newBuilder().setTarget(target).setSlots(slots.toBytes()).build();
+    }
+
     private static Request payWith(long reservation) {
         return Build.changed(
                 Build.transfer(SHOPPER, "k" + reservation, MOVING, 7),
@@ -83,9 +117,7 @@ class MovedBindingsTest {
     }
 
     private static void move(String owner, Replica source, Replica target, int number) {
-        Slots slots = Slots.of(Stream.of(owner).mapToInt(Placement::slotOf));
-        source.ask(Build.step(
-                Move.newBuilder().setTarget(number).setSlots(slots.toBytes()).build()));
+        source.ask(Build.step(moveOf(owner, number)));
         new Carrier(source, target).finish();
     }
 

@@ -14,6 +14,8 @@ Whether followers reach each other was known already: each sends the others a st
 
 A hang does not count as a full disk for the log's retention. Syncs of 14 s have been seen near capacity, and cutting the log then would send a peer or the archive to a snapshot.
 
+The first version also took a shard that did not commit for halted, and left it unguarded. A model-run check of the change found that `stop` then took the healthy replica during another's slow sync, and turned a stall into an outage. Now only a majority that is down counts as a halt.
+
 ## Two commands at once
 
 | Option | Verdict |

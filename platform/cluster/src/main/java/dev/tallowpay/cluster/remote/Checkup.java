@@ -68,9 +68,13 @@ public record Checkup(List<Slot> slots, Map<? extends Daemon, JsonNode> answers,
         return leader(group).map(facts -> facts.get(fact)).map(JsonNode::asText);
     }
 
-    /** An election is too short to count as a halt. */
+    /** An election, a slow disk or a cut link may end by itself at any moment, so none counts as a halt. */
     private boolean serves(int group) {
-        return said(group, "history_lost").isEmpty() && (committed.containsKey(group) || hasMajority(group, _ -> true));
+        long started = replicas(group).filter(this::hasStarted).count();
+        return said(group, "history_lost").isEmpty()
+                && (leader(group).isPresent()
+                        || 2 * started
+                                > replicas(group).map(Slot::name).distinct().count());
     }
 
     /** A replica stands in for those that leave only if it has stored the trial write. An earlier release cannot say. */
@@ -123,9 +127,11 @@ public record Checkup(List<Slot> slots, Map<? extends Daemon, JsonNode> answers,
     }
 
     private boolean isReady(Slot slot) {
-        JsonNode facts = factsOf(slot);
-        return facts.path("state").asText().equals("ready")
-                && !facts.path("disk_failing").asBoolean();
+        return hasStarted(slot) && !factsOf(slot).path("disk_failing").asBoolean();
+    }
+
+    private boolean hasStarted(Slot slot) {
+        return factsOf(slot).path("state").asText().equals("ready");
     }
 
     JsonNode factsOf(Slot slot) {

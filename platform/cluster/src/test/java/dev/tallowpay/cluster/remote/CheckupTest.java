@@ -67,6 +67,17 @@ class CheckupTest {
     }
 
     @Test
+    void aGroupThatOnlyWaitsForADiskOrALinkIsStillGuarded() {
+        committed.clear();
+        answers.remove(store(2));
+        said(1).put("disk_failing", true);
+        answers.remove(store(5));
+        said(3).put("role", "candidate").putArray("unheard").add("store-4");
+
+        assertThat(haltedBy(0, 3)).containsExactly(0, 1);
+    }
+
+    @Test
     void aLeaderAloneTakesNoWrites() {
         answers.remove(store(1));
         answers.remove(store(2));

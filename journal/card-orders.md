@@ -22,8 +22,8 @@ A replay, a look-up or a close finds the referral, and goes on to the merchant. 
 The price:
 
 - A funding is a read and two commits, since an order's id names only its shopper.
-- The operator is debited by a notice, which cannot be declined. Its floor is checked at the referral, so fundings that are under way together can pass it by their amounts.
-- Once referred, a key belongs to that request even if the attempt was then refused. It can still be closed.
+- The operator is debited by a notice, which cannot be declined. So the referral [pledges the amount](bugs/links-fundings-pass-the-floor.md).
+- Once referred, a key belongs to that request, so an attempt that then fails [is `unknown`](bugs/links-refused-funding-binds-key.md). It can still be closed.
 
 ## Three sides
 

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing reported products in doubt.
 
-**Fix.** A replica that refuses a reservation for that reason shows `awaits_recount` until the next recount, or for five minutes, and the check fails. On the host that ran the command, `status` also names it as unfinished.
+**Fix.** Format 8 stores which losses have yet to be reconciled, which is the command's last step. A replica with such a slot shows `awaits_recount`, and the check fails. On the host that ran the command, `status` also names it as unfinished, in any format.
 
-Counting the products in doubt was rejected: it takes a scan of all products, or a stored count that moves must carry. So on other hosts `status` is silent until the first such checkout has been refused.
+A first fix had replicas remember for five minutes that they had refused such a product. It was silent until a checkout failed, and went once the fact was stored.
 
 **Tests.** `RecountTest.aPaidUnitComesOffOnce`, `CheckupTest.aGroupThatCommitsMayStillRefuseCallers`.

@@ -91,11 +91,27 @@ record Funds(Loop loop, Settlement settlement, LostOrders lost) {
     private void follow(Exchange exchange, OrderId order, Span referred) {
         Answer answer = Trusted.parse(Answer.parser(), referred);
         if (answer.getDecision().getApplied().hasReferredTo()) {
-            String merchant = answer.getDecision().getApplied().getReferredTo();
-            decide(new ReferredKey(exchange, merchant, answer.getTimeMs()), order, 0);
+            Exchange bound =
+                    exchange.with(exchange.call(), reply -> exchange.done().accept(withKeyBound(reply)));
+            decide(ReferredKey.of(bound, answer), order, 0);
         } else {
             exchange.answer(success(exchange), referred);
         }
+    }
+
+    /** The key now belongs to this request, so its caller cannot be told that nothing was done. */
+    private static Reply withKeyBound(Reply reply) {
+        if (reply instanceof Reply.Refused(Cause cause)) {
+            return new Reply.Unknown(cause);
+        }
+        if (reply instanceof Reply.Answer answer) {
+            Response.Builder response = answer.as(Response.parser()).toBuilder();
+            if (response.hasRejection()) {
+                response.getRejectionBuilder().setKeyBound(true);
+                return Reply.Answer.of(response.build());
+            }
+        }
+        return reply;
     }
 
     private void decide(ReferredKey key, OrderId order, int tries) {

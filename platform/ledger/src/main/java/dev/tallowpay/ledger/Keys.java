@@ -31,7 +31,7 @@ final class Keys {
         if (!answer.hasFindings()) {
             exchange.passOnRejection(bytes);
         } else if (!key.getReferredTo().isEmpty()) {
-            new ReferredKey(exchange, key.getReferredTo(), 0).lookUp(there -> lookedUp(exchange, there));
+            new ReferredKey(exchange, key.getReferredTo(), 0, 0).lookUp(there -> lookedUp(exchange, there));
         } else {
             KeyState state = switch (key.getState()) {
                 case OPEN -> KeyState.KEY_STATE_OPEN;
@@ -56,7 +56,7 @@ final class Keys {
         if (!answer.hasDecision()) {
             exchange.passOnRejection(bytes);
         } else if (decision.getApplied().hasReferredTo()) {
-            new ReferredKey(exchange, decision.getApplied().getReferredTo(), answer.getTimeMs())
+            ReferredKey.of(exchange, answer)
                     .decide(
                             Write.newBuilder().setCloseKey(CloseKey.getDefaultInstance()),
                             there -> closed(exchange, there));

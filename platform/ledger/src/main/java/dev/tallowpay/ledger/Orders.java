@@ -76,7 +76,8 @@ final class Orders {
     }
 
     /** The id names only the shopper, whose copy names the merchant. */
-    static void readAsItsMerchant(Exchange exchange) {
+    static void readAsItsMerchant(Exchange operators) {
+        Exchange exchange = OtherShards.forCallsOf(operators);
         String id = exchange.request().getReadAnyOrder().getOrderId();
         OrderId order = OrderIds.parse(id);
         if (order == null) {

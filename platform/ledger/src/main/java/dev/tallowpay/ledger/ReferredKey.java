@@ -3,13 +3,12 @@ package dev.tallowpay.ledger;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Party;
-import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.RequestView;
-import dev.tallowpay.rpc.Cause;
-import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Referrals;
+import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.Query;
@@ -24,8 +23,15 @@ import java.util.function.Consumer;
  *
  * @param merchant its id
  * @param afterMs the time of the answer that said so. A restore then never has the decision without the way to it
+ * @param pledged as that answer had it
  */
-record ReferredKey(Exchange exchange, String merchant, long afterMs) {
+record ReferredKey(Exchange exchange, String merchant, long afterMs, long pledged) {
+    /** From the answer of the operator's shard. */
+    static ReferredKey of(Exchange exchange, Answer referral) {
+        Applied applied = referral.getDecision().getApplied();
+        return new ReferredKey(exchange, applied.getReferredTo(), referral.getTimeMs(), applied.getPledged());
+    }
+
     /** The write needs nothing but its kind. The consumer is given the store's answer, and must answer. */
     void decide(Write.Builder write, Consumer<Span> answered) {
         RequestView view = exchange.view();
@@ -34,16 +40,17 @@ record ReferredKey(Exchange exchange, String merchant, long afterMs) {
                         .setText(text())
                         .setFingerprint(ByteString.copyFrom(view.fingerprint().toByteArray()))
                         .setRequestId(Names.text(view.requestId().text())))
+                .setPledged(pledged)
                 .setEpoch(ThreadLocalRandom.current().nextLong() | 1);
         Request.Builder request = Request.newBuilder()
                 .setOpeningCredit(exchange.openingCredit())
                 .setAfterMs(afterMs)
                 .setCommand(Command.newBuilder().setWrite(write));
-        there().ask(subject(), request.build().toByteArray(), answered);
+        OtherShards.forCallsOf(exchange).ask(subject(), request.build().toByteArray(), answered);
     }
 
     void lookUp(Consumer<Span> answered) {
-        there().query(subject(), Query.newBuilder().setLookUpKey(text()), answered);
+        OtherShards.forCallsOf(exchange).query(subject(), Query.newBuilder().setLookUpKey(text()), answered);
     }
 
     String operator() {
@@ -57,16 +64,5 @@ record ReferredKey(Exchange exchange, String merchant, long afterMs) {
     private Text text() {
         return Referrals.keyAtMerchant(
                 operator(), Names.text(exchange.view().key().text()));
-    }
-
-    /** Passed on as it is, a refusal by the merchant's shard would hold back all callers of the operator's. */
-    private Exchange there() {
-        return exchange.with(exchange.call(), failure -> {
-            if (failure instanceof Reply.Refused(Cause cause) && cause != Cause.EXPIRED && cause != Cause.KEY_RETIRED) {
-                exchange.answer(Rejection.Reason.PRICES_UNAVAILABLE);
-            } else {
-                exchange.done().accept(failure);
-            }
-        });
     }
 }

@@ -3,11 +3,14 @@ package dev.tallowpay.tiers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.KeyState;
+import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.OrderIds;
+import dev.tallowpay.domain.OrderRef;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.store.api.v4.Answer;
@@ -141,6 +144,64 @@ class CardOrdersTest extends Shop {
         assertThat(world.ask(Calls.close(bank, "f")).getKeyState()).isEqualTo(KeyState.KEY_STATE_NOT_APPLIED);
         assertThat(decline(Calls.fund(bank, "f", order))).isEqualTo(Decline.Reason.KEY_CLOSED);
         assertThat(world.ask(Calls.fund(bank, "another", order)).hasFunded()).isTrue();
+    }
+
+    @Test
+    void aFundingThatIsUnderWayCountsAgainstTheFloorUntilItIsDebitedDeclinedOrClosed() {
+        for (int i = 0; i < 1_000; i++) {
+            long amount = Limits.MAX_AMOUNT - (i == 0 ? 1_500 : 0);
+            assertThat(world.ask(Calls.topUp(bank, "issue-" + i, shopper, amount))
+                            .hasToppedUp())
+                    .isTrue();
+        }
+        String first = order("ticket");
+        String second = byCard(Calls.checkout(shopper, "k2", merchant, "room", 2, 1_000));
+        settle();
+
+        referOnly("closed", first);
+        assertThat(decline(Calls.fund(bank, "no-room", second))).isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
+        assertThat(decline(Calls.topUp(bank, "nor-here", shopper, 501))).isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
+        world.ask(Calls.close(bank, "closed"));
+        settle();
+
+        world.ask(Calls.voidHold(merchant, "void", first));
+        assertThat(decline(Calls.fund(bank, "declined", first))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        settle();
+
+        assertThat(world.ask(Calls.fund(bank, "funded", second)).hasFunded()).isTrue();
+        settle();
+        assertThat(decline(Calls.fund(bank, "declined", first))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        assertThat(world.ask(Calls.topUp(bank, "the-rest", shopper, 500)).hasToppedUp())
+                .isTrue();
+        assertThat(decline(Calls.topUp(bank, "beyond", shopper, 1))).isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
+    }
+
+    @Test
+    void aFundingThatHasBoundItsKeyIsNotCalledRefused() {
+        String order = order("ticket");
+        settle();
+        world.shardOf(merchant).handler = (_, done) -> done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+
+        assertThat(world.ask(Calls.fund(bank, "f", order)).getRejection().getKeyBound())
+                .isTrue();
+    }
+
+    /** The gateway takes a refusal for one by the operator's own shard. */
+    @Test
+    void anotherShardsRefusalOfAnOperatorsReadIsNotPassedOn() {
+        String order = order("ticket");
+        settle();
+        world.shardOf(merchant).handler = (_, done) -> done.accept(new Reply.Refused(Cause.STALLED));
+
+        assertThat(rejection(Calls.order(bank, order)
+                        .setReadAnyOrder(OrderRef.newBuilder().setOrderId(order))))
+                .isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
+    }
+
+    private void referOnly(String key, String order) {
+        world.ledgers.forEach(ledger -> world.network.cut.add(List.of(ledger.host(), world.shardOf(merchant))));
+        world.attempt(0, Calls.fund(bank, key, order));
+        world.network.cut.clear();
     }
 
     @ParameterizedTest

@@ -101,7 +101,7 @@ final class Answers {
 
     /** For a caller who is over its limit. Its requests that are refused together are told different times. */
     Outbound limited(long waitNanos, Effect effect, RandomGenerator random) {
-        Outbound answer = effect == Effect.BROWSERS_WRITE
+        Outbound answer = effect == Effect.WRITE_IN_DOUBT
                 ? unknown(Problem.UNFAIR, effect)
                 : new Outbound(Problem.UNFAIR.status, PROBLEM_JSON, limitedBody)
                         .with(Header.OUTCOME, effect.writes() ? REFUSED : null);
@@ -124,7 +124,8 @@ final class Answers {
             }
             Response response = answer.as(Response.parser());
             if (response.hasRejection()) {
-                return rejected(response.getRejection(), verdict, effect);
+                Rejection rejection = response.getRejection();
+                return rejected(rejection, verdict, rejection.getKeyBound() ? Effect.WRITE_IN_DOUBT : effect);
             }
             if (response.hasAwaited()) {
                 throw new IllegalArgumentException("the edge has not waited for the credit");
@@ -237,12 +238,8 @@ final class Answers {
 
     /** A 4xx for a request that did nothing. It has no hint, since the same request would fare no better. */
     private Outbound faulted(Problem problem, String detail, Effect effect, Consumer<JsonWriter> more) {
-        Outbound answer = effect == Effect.BROWSERS_WRITE && problem.dependsOnTheMoment()
-                ? problem(
-                                problem,
-                                detail
-                                        + "; a copy that the browser sent earlier may take effect, so keep the key or close it",
-                                more)
+        Outbound answer = effect == Effect.WRITE_IN_DOUBT && problem.dependsOnTheMoment()
+                ? problem(problem, detail + "; the key may be in use all the same, so send it again or close it", more)
                         .with(Header.OUTCOME, UNKNOWN)
                 : problem(problem, detail, more).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
         return answer.with(Header.WWW_AUTHENTICATE, problem.status == 401 ? "Bearer" : null)
@@ -261,7 +258,7 @@ final class Answers {
     }
 
     private Outbound refused(Problem problem, Effect effect) {
-        if (effect == Effect.BROWSERS_WRITE) {
+        if (effect == Effect.WRITE_IN_DOUBT) {
             return unknown(problem, effect);
         }
         return fixed(refusedBodies, problem, "this attempt did nothing; send the same request after Retry-After")
@@ -269,7 +266,7 @@ final class Answers {
     }
 
     private Outbound refused(Problem problem, String detail, Effect effect) {
-        return effect == Effect.BROWSERS_WRITE
+        return effect == Effect.WRITE_IN_DOUBT
                 ? unknown(problem, effect)
                 : problem(problem, detail, _ -> {}).with(Header.OUTCOME, effect.writes() ? REFUSED : null);
     }

@@ -10,17 +10,18 @@ enum Effect {
     WRITE,
 
     /**
-     * When a kept connection closes without an answer, a browser sends the request again, and tells the page nothing. The
+     * No refusal can promise that its key is untouched. So it is with a funding that has been referred, and with every write
+     * of a browser: when a kept connection closes without an answer, a browser sends the request again, and tells the page nothing. The
      * copies are alike, and the first may take effect.
      */
-    BROWSERS_WRITE;
+    WRITE_IN_DOUBT;
 
     /** A browser names the origin of every write, even to the page's own. */
     static Effect of(Inbound request, @Nullable Route route) {
         if (route == null || !route.write()) {
             return READ;
         }
-        return request.header(Header.ORIGIN) == null ? WRITE : BROWSERS_WRITE;
+        return request.header(Header.ORIGIN) == null ? WRITE : WRITE_IN_DOUBT;
     }
 
     /** For a bad request, whose path need not show what was meant. */

@@ -147,6 +147,16 @@ class BrowserResendTest {
         assertThat(answer.headers()).containsEntry("outcome", "unknown").doesNotContainKey("retry-after");
     }
 
+    @Test
+    void norIsAnyCallersWriteThatHasBoundItsKey() throws IOException {
+        verdict = TestGateway.answer(Response.newBuilder()
+                .setRejection(Rejection.newBuilder()
+                        .setReason(Rejection.Reason.PRICES_UNAVAILABLE)
+                        .setKeyBound(true)));
+
+        assertUnknown(send(CHECKOUT));
+    }
+
     private void reject(Rejection.Reason reason) {
         verdict = TestGateway.answer(
                 Response.newBuilder().setRejection(Rejection.newBuilder().setReason(reason)));

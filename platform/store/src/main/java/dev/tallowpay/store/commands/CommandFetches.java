@@ -123,11 +123,17 @@ public record CommandFetches(
                         checkout.getReservation(),
                         checkout.getClearCart() || checkout.getClearBought(),
                         fetches);
-            case TOP_UP -> payment(owner, shopper(write.getTopUp().getShopper()), fetches);
+            case TOP_UP -> {
+                payment(owner, shopper(write.getTopUp().getShopper()), fetches);
+                row(Pledges.rowOf(owner), fetches);
+            }
             case PAYOUT ->
                 payment(owner, Parties.keyOf(Names.operator(write.getPayout().getOperator())), fetches);
             case REFUND -> payment(owner, shopper(write.getRefund().getOrder().getShopper()), fetches);
-            case REFER -> row(owner, fetches);
+            case REFER -> {
+                row(owner, fetches);
+                row(Pledges.rowOf(owner), fetches);
+            }
             case CAPTURE, VOID_HOLD, FUND -> {
                 if (write.hasFund()) {
                     row(Parties.keyOf(Names.operator(write.getFund().getOperator())), fetches);

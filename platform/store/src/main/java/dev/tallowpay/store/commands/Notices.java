@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Units;
+import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.Answers;
@@ -34,6 +36,7 @@ public record Notices(
         Outbox outbox,
         Postings postings,
         Stock stock,
+        Pledges pledges,
         OpenHolds holds,
         RevokedTokens revoked,
         OwedFees fees,
@@ -60,9 +63,17 @@ public record Notices(
             revoked.revoke(owner, notice.revokedBeforeS());
             return;
         }
+        boolean toOperator = notice.to().role() == Party.OPERATOR_FIELD_NUMBER;
         if (entry == null) {
-            stock.release(owner, notice.release());
+            if (toOperator) {
+                pledges.add(owner, -notice.release());
+            } else {
+                stock.release(owner, notice.release());
+            }
             return;
+        }
+        if (toOperator && entry.kind() == Entry.Kind.FUNDING_VALUE) {
+            pledges.add(owner, entry.change());
         }
         FlatEntry posted = step.format() >= KnownCommands.TRANSIT_FORMAT ? entry.postedAt(step.timeMs(), out) : entry;
         postings.seek(notice.to());
@@ -82,6 +93,15 @@ public record Notices(
             take(notice);
         } else {
             outbox.add(destination, notice);
+        }
+    }
+
+    /** For a write that has just been declined. */
+    void endPledgeOf(Write write) {
+        if (write.getPledged() != 0) {
+            Referrals.originOf(write.getKey().getText())
+                    .map(origin -> Parties.keyOf(Names.operator(origin.operator())))
+                    .ifPresent(operator -> send(FlatNotice.releasing(operator, write.getPledged())));
         }
     }
 

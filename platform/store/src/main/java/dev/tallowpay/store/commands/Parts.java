@@ -96,7 +96,7 @@ public final class Parts {
         published = new PublishedChanges(feeds);
         shelves = new Shelves(rows, published, step);
         reservations = new Reservations(table, record);
-        stock = new Stock(shelves, reservations, step, new WithheldSales());
+        stock = new Stock(shelves, reservations, step);
         recounts = new Recounts(holdings, table, stock, step);
         restrictions = new Restrictions(rows, shelves, holdings, step);
         bars = new Bars(table, record);
@@ -109,7 +109,8 @@ public final class Parts {
         unfunded = new UnfundedOrders(rows, step);
         Postings postings = new Postings(accounts, recent, effects, step, load, unfunded, losses);
         fees = new OwedFees(table, record);
-        notices = new Notices(holdings, outbox, postings, stock, openHolds, revoked, fees, step, new Scratch());
+        notices = new Notices(
+                holdings, outbox, postings, stock, new Pledges(rows), openHolds, revoked, fees, step, new Scratch());
         fences = new Fences(rows, notices, record);
         bindings = new Bindings(bars, fences, reprieves, warrants, step);
         Payments payments = new Payments(postings, notices, fences, carts);

@@ -85,9 +85,18 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
 
     /** The merchant's shard will debit the operator unasked, so this is where its floor counts. */
     Answer refer(Party operator, Refer refer) {
-        return postings.seek(Owner.of(operator)) < OPERATOR_FLOOR + refer.getAmount()
-                ? Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED)
-                : Answers.applied(Applied.newBuilder().setReferredTo(refer.getMerchant()));
+        Owner funder = Owner.of(operator);
+        if (postings.seek(funder) < floorOf(funder) + refer.getAmount()) {
+            return Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED);
+        }
+        long pledged = postings.step().format() < KnownCommands.PLEDGE_FORMAT ? 0 : refer.getAmount();
+        notices.pledges().add(funder.key(), pledged);
+        return Answers.applied(
+                Applied.newBuilder().setReferredTo(refer.getMerchant()).setPledged(pledged));
+    }
+
+    private long floorOf(Owner operator) {
+        return OPERATOR_FLOOR + notices.pledges().of(operator.key());
     }
 
     Answer payout(Party payer, Payout payout, Entry.Builder entry) {
@@ -151,7 +160,7 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
 
     private Answer pay(Owner payer, Movement payment) {
         boolean issues = payer.role() == Party.OPERATOR_FIELD_NUMBER;
-        if (postings.seek(payer) < (issues ? OPERATOR_FLOOR : 0) - payment.change()) {
+        if (postings.seek(payer) < (issues ? floorOf(payer) : 0) - payment.change()) {
             return Answers.declined(issues ? Decline.Reason.ISSUE_LIMIT_REACHED : Decline.Reason.INSUFFICIENT_FUNDS);
         }
         Rejection.Reason obstacle = notices.obstacleTo(payment);

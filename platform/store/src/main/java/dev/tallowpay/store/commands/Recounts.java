@@ -47,7 +47,6 @@ public record Recounts(Holdings holdings, Table table, Stock stock, Step step) {
     }
 
     void apply(Recount recount) {
-        stock.withheld().forget();
         Shelves shelves = stock.shelves();
         Map<ByteString, Recount.Item> due = new LinkedHashMap<>();
         for (Recount.Item item : recount.getItemsList()) {

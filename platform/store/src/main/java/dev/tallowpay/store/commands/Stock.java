@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Sets units aside on their merchant's shard. A reservation ends only by a notice from the shopper's or a recount, and never by time. */
-public record Stock(Shelves shelves, Reservations reservations, Step step, WithheldSales withheld) {
+public record Stock(Shelves shelves, Reservations reservations, Step step) {
     Answer reserve(byte[] merchant, Reserve reserve, long roomBytes) {
         ReservationRecord open = reservations.find(
                 merchant, reserve.getShopper(), reserve.getKey().getText());
@@ -45,7 +45,6 @@ public record Stock(Shelves shelves, Reservations reservations, Step step, Withh
                 return Answers.unknownProduct(line.getKey());
             }
             if (record.getDoubt() != 0) {
-                withheld.note();
                 return Answers.rejected(Rejection.Reason.HISTORY_LOST);
             }
             if (record.getProduct().hasStock()) {

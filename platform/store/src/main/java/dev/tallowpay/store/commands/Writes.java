@@ -107,6 +107,7 @@ public final class Writes {
         Decision decision = answer.getDecision();
         SettledKey.Builder settled = SettledKey.newBuilder().setKey(write.getKey());
         if (decision.hasDeclined()) {
+            payments.notices().endPledgeOf(write);
             recent.addKey(
                     owner, serial, settled.setDeclined(decision.getDeclined()).build());
         } else {

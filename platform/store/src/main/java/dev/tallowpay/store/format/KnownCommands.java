@@ -67,6 +67,9 @@ public final class KnownCommands {
     /** From this one on, the store itself refuses revoked tokens and ended offers, and both go by its clock. */
     public static final int WARRANT_FORMAT = 8;
 
+    /** From this one on, fundings that are under way count against their operator's floor. */
+    public static final int PLEDGE_FORMAT = 8;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 8;
 
@@ -168,6 +171,8 @@ public final class KnownCommands {
             """;
 
     private static final String FORMAT_8 = """
+            Write 62
+            Applied 62
             Command 30
             Reconcile 1 2 3
             OrderEntry 1 2

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Bar;
@@ -54,6 +55,10 @@ public final class RequestChecks {
 
     public static void check(Write write) {
         check(write.getKey());
+        checkAmount(write.getPledged());
+        Referrals.originOf(write.getKey().getText())
+                .filter(_ -> write.getPledged() != 0)
+                .ifPresent(origin -> Parties.keyOf(Names.operator(origin.operator())));
         Party owner = write.getOwner();
         switch (write.getKindCase()) {
             case CHECKOUT -> {

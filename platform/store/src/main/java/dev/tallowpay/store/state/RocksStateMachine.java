@@ -245,7 +245,11 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public Map<String, Object> status() {
         Map<String, Object> facts = new LinkedHashMap<>(agreement().toMap());
-        opened().shard().parts().stock.withheld().addTo(facts);
+        if (opened().shard().parts().losses.unreconciledMs() != 0) {
+            facts.put(
+                    "awaits_recount",
+                    "its limited products and held orders may stand still until 'accept-loss' has been run to its end");
+        }
         return facts;
     }
 

@@ -53,6 +53,7 @@ final class OwnerState {
     private BigInteger balance;
     private long held;
     private long lastId;
+    long pledged;
 
     OwnerState(Party party, long openingCredit) {
         this.party = party;
@@ -64,10 +65,13 @@ final class OwnerState {
         entries.add(entry);
         balance = balance.add(BigInteger.valueOf(entry.getChange()));
         held += entry.getHeldChange();
+        if (party.hasOperator() && entry.getKind() == Entry.Kind.FUNDING) {
+            pledged = Math.max(0, pledged + entry.getChange());
+        }
     }
 
     boolean canPay(long amount, long floor) {
-        return balance.compareTo(BigInteger.valueOf(floor + amount)) >= 0;
+        return balance.compareTo(BigInteger.valueOf(floor + pledged + amount)) >= 0;
     }
 
     /** With as little carried as can be. A store may carry more, so compare the sums. */

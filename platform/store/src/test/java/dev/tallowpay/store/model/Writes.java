@@ -99,6 +99,12 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         return answer.toBuilder().setDecision(decision).build();
     }
 
+    private long pledge(OwnerState operator, long amount) {
+        long pledged = group.format() >= KnownCommands.PLEDGE_FORMAT ? amount : 0;
+        operator.pledged += pledged;
+        return pledged;
+    }
+
     private Answer firstTime(OwnerState owner, Write write) {
         Entry.Builder entry = Entry.newBuilder()
                 .setKey(write.getKey())
@@ -113,7 +119,8 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
             case REFER ->
                 owner.canPay(write.getRefer().getAmount(), OPERATOR_FLOOR)
                         ? Answers.applied(Applied.newBuilder()
-                                .setReferredTo(write.getRefer().getMerchant()))
+                                .setReferredTo(write.getRefer().getMerchant())
+                                .setPledged(pledge(owner, write.getRefer().getAmount())))
                         : Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED);
             case FUND -> holds.fund(owner, write.getFund(), entry);
             case BOOK_LOSS -> {

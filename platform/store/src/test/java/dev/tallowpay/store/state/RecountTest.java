@@ -84,6 +84,8 @@ class RecountTest {
         lose(merchants, copies.get(stepsInCopy));
         merchants.reopen();
         assertThat(merchants.decide(reserveFor(checkout()))).isEqualTo(Outcome.HISTORY_LOST);
+        assertThat(merchants.state().status()).containsKey("awaits_recount");
+        assertThat(shoppers.state().status()).doesNotContainKey("awaits_recount");
         Request recount = recount();
         merchants.ask(recount);
 

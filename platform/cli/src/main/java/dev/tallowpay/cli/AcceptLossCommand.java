@@ -1,6 +1,8 @@
 package dev.tallowpay.cli;
 
+import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.cut.AcceptedLoss;
+import dev.tallowpay.cluster.start.Rollback;
 import dev.tallowpay.domain.OrderIds;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
@@ -31,8 +33,10 @@ final class AcceptLossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        AcceptedLoss loss =
-                new AcceptedLoss(dir.toChange().openOriginal(), giveUp, AcceptLossCommand::idOf, System.out::println);
+        Cluster cluster = dir.toChange().openOriginal();
+        // The archive may have been out of reach when the cluster started.
+        new Rollback(cluster, System.out::println).applyArchivedGuards();
+        AcceptedLoss loss = new AcceptedLoss(cluster, giveUp, AcceptLossCommand::idOf, System.out::println);
         boolean unbooked = loss.accept(group);
         System.out.println("Store group " + group + " takes writes again.");
         if (unbooked) {

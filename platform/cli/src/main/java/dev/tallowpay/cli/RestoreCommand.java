@@ -50,7 +50,15 @@ final class RestoreCommand implements Callable<Integer> {
                     restored.seeded(), restored.storeNodes());
         }
         System.out.println("Its first start draws a new token key, so issue new tokens then.");
-        restored.issuers()
+        if (restored.access().requiresOffers() || !restored.access().limits().isEmpty()) {
+            System.out.printf(
+                    "It keeps the cut's guards: offers are %s, and topology.yaml has limits for %d callers. To lift one, run"
+                            + " 'apply' after 'up'.%n",
+                    restored.access().requiresOffers() ? "required" : "optional",
+                    restored.access().limits().size());
+        }
+        restored.access()
+                .issuers()
                 .forEach(issuer -> System.out.printf(
                         "It accepts the tokens of %s for the audience %s, in the role %s.%n",
                         issuer.issuer(), issuer.audience(), issuer.role().label()));

@@ -11,6 +11,7 @@ import dev.tallowpay.cluster.cut.ArchiveCut;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.node.config.SharedSettings;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
@@ -181,9 +182,7 @@ class FolderGoneBackTest extends CommandTest {
             SHOPPERS.forEach(shopper -> buy(cluster, shopper, "later", 2));
             tallowpay("down", "--dir", folder).ok();
             for (int n = 0; n < 6; n++) {
-                Path volume = dir.resolve("copies/store-" + n);
-                Folders.delete(volume);
-                Files.move(folder.resolve("store-" + n), volume);
+                Path volume = keepVolume(n);
                 if (!theyKeptAView) {
                     Folders.delete(volume.resolve("view"));
                 }
@@ -205,6 +204,42 @@ class FolderGoneBackTest extends CommandTest {
             Eventually.until("a cut of both groups", () -> hasCutAfter(served));
             assertThat(tallowpay("books", "--dir", folder).ok()).contains("The books balance.");
         }
+    }
+
+    /** The archive alone knows of the later settings if the volumes go back too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatALaterApplyShutOutStaysShutOut(boolean volumesStay) throws IOException {
+        try (TestCluster cluster = upWithACopy()) {
+            tallowpay("apply", "--dir", folder, "--topology", topology(1, "offers: required"))
+                    .ok();
+            Instant applied = Instant.now();
+            Eventually.until("the archive to have the setting", () -> hasCutAfter(applied));
+            tallowpay("down", "--dir", folder).ok();
+            for (int n = 0; volumesStay && n < 3; n++) {
+                keepVolume(n);
+            }
+            putTheCopyBack();
+
+            Shell.Result up = tallowpay("up", "--dir", folder);
+
+            up.ok();
+            assertThat(up.err()).contains(volumesStay ? "its replicas' data" : "the last 'apply'");
+            assertThat(SharedSettings.of(Cluster.open(folder).view()).access().requiresOffers())
+                    .isTrue();
+            String basket = """
+                    {"merchant": "m", "items": [{"sku": "tea", "quantity": 1}], "expected_total": 1}""";
+            assertThat(cluster.write(SHOPPERS.getFirst(), "POST /v1/checkouts", "bare", basket)
+                            .status())
+                    .isEqualTo(403);
+        }
+    }
+
+    /** Puts a replica's newest data into the copy. */
+    private Path keepVolume(int n) throws IOException {
+        Path volume = dir.resolve("copies/store-" + n);
+        Folders.delete(volume);
+        return Files.move(folder.resolve("store-" + n), volume);
     }
 
     /** Every shopper has paid 1 by the time of the copy. */
@@ -266,9 +301,13 @@ class FolderGoneBackTest extends CommandTest {
     }
 
     private Path topology(int groups) throws IOException {
+        return topology(groups, "offers: optional");
+    }
+
+    private Path topology(int groups, String setting) throws IOException {
         return Files.writeString(
                 dir.resolve(groups + ".yaml"),
-                "{gateway: 1, pricing: 1, ledger: 1, store: %s, opening_credit: 100, base_port: %s, archive: '%s'}"
-                        .formatted(3 * groups, basePort, archive));
+                "{gateway: 1, pricing: 1, ledger: 1, store: %s, opening_credit: 100, base_port: %s, archive: '%s', %s}"
+                        .formatted(3 * groups, basePort, archive, setting));
     }
 }

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.seed.Seeding;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.gateway.auth.Issuer;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -24,10 +25,10 @@ public final class Restore {
      * @param began it holds every write that was acknowledged before this instant
      *
      * @param seeded how many of all the store nodes are this machine's
-     * @param issuers the providers whose tokens the new cluster accepts
+     * @param access whose tokens the new cluster accepts, and its guards
      * @param leftOut the other providers of the cut
      */
-    public record Result(Instant began, int seeded, int storeNodes, List<Issuer> issuers, List<Issuer> leftOut) {}
+    public record Result(Instant began, int seeded, int storeNodes, Access access, List<Issuer> leftOut) {}
 
     public static Result run(Path from, Path dir, Optional<String> host) throws IOException {
         try (SavedCut cut = BackupCut.open(from)) {
@@ -39,9 +40,8 @@ public final class Restore {
         try (Seeding seeding = Seeding.begin(dir, cut.blueprint(), cut.id(), cut.time(), host)) {
             Topology topology = seeding.cluster().topology();
             cut.requireFit(topology);
-            List<Issuer> issuers = topology.access().issuers();
-            List<Issuer> leftOut = cut.blueprint().issuers().stream()
-                    .filter(saved -> !issuers.contains(saved))
+            List<Issuer> leftOut = cut.blueprint().access().issuers().stream()
+                    .filter(saved -> !topology.access().issuers().contains(saved))
                     .toList();
             List<Slot> stores = seeding.stores();
             Shards.each(cut.groups(), group -> {
@@ -59,7 +59,7 @@ public final class Restore {
                     cut.time(),
                     stores.size(),
                     cut.groups().size() * topology.resilience().replicas(),
-                    issuers,
+                    topology.access(),
                     leftOut);
         }
     }

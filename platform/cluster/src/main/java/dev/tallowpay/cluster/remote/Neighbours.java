@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
@@ -65,9 +67,12 @@ public record Neighbours(Cluster cluster) {
         return heard;
     }
 
-    /** Whether any process runs with this folder's secrets. */
-    public boolean anyAnswers() {
-        return greet().stream().anyMatch(greeting -> greeting.difference().isEmpty());
+    /** Of the first few hosts, the names of those that run a process of this very cluster. */
+    public Set<String> runningHosts() {
+        return viewsOf(greet()).entrySet().stream()
+                .filter(heard -> isOwn(heard.getValue()))
+                .map(heard -> heard.getKey().host().name())
+                .collect(Collectors.toSet());
     }
 
     /** A line for each host that cannot work with this folder. */

@@ -12,7 +12,7 @@ import dev.tallowpay.control.plan.MapImport;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.files.Sha256;
-import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.node.config.KeyFiles;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -64,8 +64,8 @@ public record Blueprint(
         return of(new Layout(view, parse(view.getSpec().getSettings())), Map.of());
     }
 
-    public List<Issuer> issuers() throws IOException {
-        return parse(topology).access().issuers();
+    public Access access() throws IOException {
+        return parse(topology).access();
     }
 
     private static Topology parse(String text) throws IOException {

@@ -10,6 +10,7 @@ import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.folder.Privacy;
 import dev.tallowpay.cluster.folder.Secrets;
+import dev.tallowpay.cluster.folder.TopologyFiles;
 import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.migrate.Migration;
@@ -72,7 +73,7 @@ public final class Seeding implements AutoCloseable {
             requireSameBlueprint(folder, blueprint, lock);
             Folders.sync(folder.dir());
             Topology topology = folder.initialised()
-                    ? folder.topologies().inForce()
+                    ? keepGuards(folder, blueprint)
                     : create(folder, blueprint).topology();
             if (takesAuthority(folder, blueprint)) {
                 exchangeAuthority(folder, blueprint, topology);
@@ -144,7 +145,10 @@ public final class Seeding implements AutoCloseable {
         return new DataFolder(folder.dataDir(store), cluster.layout().seatOf(store));
     }
 
-    /** All hosts that have one link key and restore one cut come to the same identity. A folder that is every host needs to agree with none. */
+    /**
+     * All hosts that have one link key and one topology's name, and restore one cut, come to the same identity. A folder that is
+     * every host needs to agree with none.
+     */
     private static void install(
             Folder folder, Topology topology, Blueprint blueprint, String cut, Instant time, Optional<String> host)
             throws IOException {
@@ -152,8 +156,8 @@ public final class Seeding implements AutoCloseable {
                 .plan()
                 .orElseGet(() -> Setup.init(folder.dir(), topology).view())
                 .getSpec();
-        String apart = host.isEmpty() && isEveryHost(folder) ? " " + UUID.randomUUID() : "";
-        String drawn = new String(Secrets.derive(folder, "identity " + cut + apart), UTF_8);
+        String apart = host.isEmpty() && isEveryHost(folder) ? UUID.randomUUID().toString() : topology.name();
+        String drawn = new String(Secrets.derive(folder, "identity " + cut + " " + apart), UTF_8);
         ClusterState saved = blueprint.savedState();
         ClusterState charter = FirstLayout.complete(
                         Charters.restore(saved, spec, Secrets.read(folder, folder.linkSecret()), new SecureRandom()))
@@ -205,10 +209,34 @@ public final class Seeding implements AutoCloseable {
                     folder.dir()
                             + " is half restored from a backup with another topology, or of another cluster; restore into a new folder");
         }
-        if (!folder.initialised() || takesAuthority(folder, blueprint)) {
+        if (!folder.initialised() || takesAuthority(folder, blueprint) || lacksGuards(folder, blueprint)) {
             mark.write(own, 0);
             mark.force(true);
         }
+    }
+
+    private static boolean lacksGuards(Folder folder, Blueprint blueprint) throws IOException {
+        Topology own = folder.topologies().inForce();
+        return !own.withGuardsOf(blueprint.access()).equals(own);
+    }
+
+    /** A topology from {@code init} that is silent on {@code offers} or on a caller's limit does not lift what the cut had. */
+    private static Topology keepGuards(Folder folder, Blueprint blueprint) throws IOException {
+        TopologyFiles files = folder.topologies();
+        if (lacksGuards(folder, blueprint)) {
+            String text = files.portableText(files.inForce().withGuardsOf(blueprint.access()));
+            folder.whileLocked(() -> {
+                // Reading it refuses more limits than a topology may have.
+                Topology guarded = files.read(text);
+                folder.view()
+                        .plan()
+                        .ifPresent(plan -> folder.view()
+                                .putPlan(FirstLayout.of(
+                                        guarded, text, plan.getSpec().getBasePort())));
+                files.putInForceBesideEdit(guarded, 0);
+            });
+        }
+        return files.inForce();
     }
 
     /**

@@ -17,7 +17,6 @@ import dev.tallowpay.cluster.remote.ControlSession;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.standby.Rehearsals;
 import dev.tallowpay.cluster.topology.Resilience;
-import dev.tallowpay.node.control.KeptView;
 import dev.tallowpay.store.archive.ArchiveSettings;
 import java.time.Duration;
 import java.util.Collection;
@@ -60,7 +59,7 @@ public final class Startup {
     /** Returns when this machine's nodes are ready, and every shard takes writes. */
     public void up() {
         awaitOwnHost();
-        takeUpKeptViews();
+        boolean narrowed = new Rollback(cluster, notes).mend();
         rehearseIfNew();
         Predicate<Daemon> all = daemon -> !(daemon instanceof Slot slot) || slot.startsWithCluster();
         // Ports are chosen and used under one hold of the lock, or a second `up` could move them in between.
@@ -72,7 +71,7 @@ public final class Startup {
         try (lease) {
             launchTheRest(all);
             announceEdit();
-            if (hasMovedArchive()) {
+            if (narrowed || hasMovedArchive()) {
                 awaitControlLeader();
                 edit().ifPresent(Reshaping::runEvenAfterALoss);
             }
@@ -88,7 +87,7 @@ public final class Startup {
 
     private void awaitControlLeader() {
         try (ControlSession session = new ControlSession(cluster)) {
-            await(() -> Optional.of("the control group has no leader to take the archive's new place")
+            await(() -> Optional.of("the control group has no leader to take the changed topology")
                     .filter(_ -> session.status(NOTE_EVERY).isEmpty()));
         }
     }
@@ -96,19 +95,6 @@ public final class Startup {
     private Optional<Reshaping> edit() {
         return Optional.of(new Reshaping(cluster, cluster.topology(), notes))
                 .filter(_ -> cluster.folder().topologies().awaitsApply());
-    }
-
-    /** The control group takes a newer view from any node, so this also brings that up to date. */
-    private void takeUpKeptViews() {
-        for (Slot store : cluster.localSlots()) {
-            if (store.isReplica()) {
-                new KeptView(cluster.dataDir(store)).ifAheadOf(cluster.view()).ifPresent(view -> {
-                    notes.accept("This folder is older than the data of %s. It takes the cluster's shape from there."
-                            .formatted(store.name()));
-                    cluster.learn(view);
-                });
-            }
-        }
     }
 
     /** The store would wait for the archive in its old place. */
@@ -159,7 +145,7 @@ public final class Startup {
         StopMarks stopMarks = new StopMarks(cluster.folder());
         Predicate<Daemon> chosen = named.or(daemon -> daemon instanceof ControlDaemon && !stopMarks.has(daemon));
         awaitOwnHost();
-        takeUpKeptViews();
+        new Rollback(cluster, notes).mend();
         if (!cluster.folder().locked(() -> launchWhatCanRun(chosen))) {
             launchTheRest(chosen);
         }

@@ -10,6 +10,7 @@ import dev.tallowpay.store.archive.ArchiveSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -122,10 +123,19 @@ public record Topology(
     }
 
     public Topology withoutIssuers() {
-        return withShared(new SharedSettings(
-                new Access(List.of(), access.corsOrigins(), access.limits(), access.requiresOffers()),
-                catchUp.label(),
-                tracing));
+        return withAccess(new Access(List.of(), access.corsOrigins(), access.limits(), access.requiresOffers()));
+    }
+
+    /** It requires offers if either does, and has the other's limits for the callers that it does not name itself. */
+    public Topology withGuardsOf(Access other) {
+        Map<String, Integer> limits = new HashMap<>(other.limits());
+        limits.putAll(access.limits());
+        return withAccess(new Access(
+                access.issuers(), access.corsOrigins(), limits, access.requiresOffers() || other.requiresOffers()));
+    }
+
+    public Topology withAccess(Access next) {
+        return withShared(new SharedSettings(next, catchUp.label(), tracing));
     }
 
     public SharedSettings shared() {

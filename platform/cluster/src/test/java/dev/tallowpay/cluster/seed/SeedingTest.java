@@ -3,16 +3,21 @@ package dev.tallowpay.cluster.seed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.start.Setup;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.gateway.auth.Access;
+import dev.tallowpay.node.config.SharedSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +59,37 @@ class SeedingTest {
     void anArchiveThatIsGoneStopsNoRestore() throws IOException {
         assertThat(restore(init(HOSTS + ", archive: " + dir.resolve("gone")), "real", Optional.of("a")))
                 .isNotZero();
+    }
+
+    @Test
+    void aTopologyWithAnotherNameRestoresTheCutAgain() throws IOException {
+        Path clusters = Files.createDirectories(dir.resolve("archive/clusters"));
+        String keys = HOSTS + ", archive: " + dir.resolve("archive");
+        Blueprint saved = init(keys);
+        long first = restore(saved, "trial", Optional.of("a"));
+        Files.createFile(clusters.resolve(HexFormat.of().toHexDigits(first)));
+        init(keys + ", name: second");
+
+        assertThat(restore(saved, "a", Optional.of("a")))
+                .isNotEqualTo(first)
+                .isEqualTo(restore(saved, "b", Optional.of("b")));
+    }
+
+    @Test
+    void aTopologyThatIsSilentOnTheCutsGuardsGetsThemOnEveryHost() throws IOException {
+        Blueprint saved = init(HOSTS + ", offers: required, limits: {'shopper:blocked': 0, 'merchant:m': 5}");
+        init(HOSTS + ", limits: {'merchant:m': 9}");
+        Access kept = new Access(List.of(), List.of(), Map.of("shopper:blocked", 0, "merchant:m", 9), true);
+
+        restore(saved, "a", Optional.of("a"));
+        restore(saved, "b", Optional.of("b"));
+        Seeding.begin(dir.resolve("b"), saved, "cut", Instant.EPOCH, Optional.of("b"))
+                .close();
+
+        Cluster repeated = Cluster.open(dir.resolve("b"));
+        assertThat(repeated.view()).isEqualTo(Cluster.open(dir.resolve("a")).view());
+        assertThat(SharedSettings.of(repeated.view()).access()).isEqualTo(kept);
+        assertThat(repeated.folder().topologies().wanted().access()).isEqualTo(kept);
     }
 
     private Blueprint init(String keys) throws IOException {

@@ -12,13 +12,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * A replica's view, without its secrets, beside its data. It goes back only if that data does. So it shows the store's groups
- * to a control group whose disks have gone back without them. See journal/bugs/ops-control-disk-back-across-growth.md.
+ * A replica's view, without its secrets, beside its data. It goes back only if that data does. So it shows the store's groups and
+ * the settings to a control group whose disks have gone back without them. See journal/kept-views.md.
  */
 public final class KeptView {
     private static final System.Logger LOG = System.getLogger(KeptView.class.getName());
 
     private final SavedFile file;
+    private final Stamps stamps;
 
     /** Of its own, since a replica's disk may hang. */
     private final Executor disk = Executors.newSingleThreadExecutor(
@@ -26,13 +27,22 @@ public final class KeptView {
 
     private long version;
 
-    public KeptView(Path dataDir) {
-        file = new CheckedFile(dataDir.resolve("view"), "newest");
+    /** Of the spec with which this process last left a stamp. Only the disk's thread uses it. */
+    private long stampedSpec = -1;
+
+    /** @param node the replica's number in the view */
+    public KeptView(Path dataDir, ViewFolder views, int node) {
+        Path own = dataDir.resolve("view");
+        file = new CheckedFile(own, "newest");
+        stamps = new Stamps(new CheckedFile(own, "stamps"), views.stamps(node));
     }
 
-    /** With the secrets of the other, if it is later, knows of groups that the other has missed, and has the same keys. */
-    public Optional<ClusterState> ifAheadOf(ClusterState other) {
-        return read().filter(kept -> isAhead(kept, other)).flatMap(kept -> Keys.withSecretsOf(other, kept));
+    /** If it is later than the folder's view, and not of a history that the folder has left. It has no secrets. */
+    public Optional<ClusterState> ifLaterThan(ClusterState other) {
+        return read().filter(kept ->
+                kept.getIdentity().getCluster() == other.getIdentity().getCluster()
+                        && kept.getVersion() > other.getVersion()
+                        && stamps.diskFollowsFolder());
     }
 
     /** Saves it in the background, unless it has been offered before. Use from one thread. */
@@ -43,10 +53,18 @@ public final class KeptView {
         }
     }
 
-    private void write(ClusterState view) {
+    /** The stamp comes second, so that it never vouches for the view of another history. */
+    void write(ClusterState view) {
+        if (ifLaterThan(view)
+                .filter(kept -> Views.knowsMoreOfGroups(kept, view))
+                .isPresent()) {
+            return;
+        }
         try {
-            if (read().filter(kept -> isAhead(kept, view)).isEmpty()) {
-                file.write(Keys.withoutSecrets(view).toByteArray());
+            file.write(Keys.withoutSecrets(view).toByteArray());
+            if (stampedSpec != view.getSpecVersion()) {
+                stamps.add();
+                stampedSpec = view.getSpecVersion();
             }
         } catch (IOException e) {
             LOG.log(
@@ -54,10 +72,6 @@ public final class KeptView {
                     "cannot save the cluster''s view beside the data: {0}",
                     e.getMessage());
         }
-    }
-
-    private static boolean isAhead(ClusterState kept, ClusterState other) {
-        return Views.isNewer(kept, other) && Views.knowsMoreOfGroups(kept, other);
     }
 
     private Optional<ClusterState> read() {

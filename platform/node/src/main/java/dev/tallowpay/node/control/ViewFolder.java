@@ -19,6 +19,11 @@ public record ViewFolder(Path dir) {
         return new CheckedFile(dir, "node-" + id);
     }
 
+    /** The folder's side of a replica's {@link Stamps}. */
+    SavedFile stamps(int id) {
+        return new CheckedFile(dir.resolve("stamps"), "node-" + id);
+    }
+
     /** The newer of a node's own view and its host's. It is saved in the background. */
     public ViewCache open(int node, String host) throws IOException {
         ClusterState ofHost = new ViewCache(host(host)).view();

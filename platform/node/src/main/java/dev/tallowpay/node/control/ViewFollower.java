@@ -96,7 +96,7 @@ public final class ViewFollower {
         names.onChange(process::adoptNewest);
         rpc.maps().onNewer(view -> offer.accept(Trusted.parse(ClusterState.parser(), view)));
         agent.tick();
-        KeptView kept = new KeptView(config.dataDir());
+        KeptView kept = new KeptView(config.dataDir(), new ViewFolder(config.views()), config.id());
         rpc.loop().every(Duration.ofNanos(Timing.HEARTBEAT_NANOS), () -> {
             agent.tick();
             host.tick();

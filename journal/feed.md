@@ -76,13 +76,10 @@ So needless 400s have nearly tripled in runs that aim their losses at moves and 
 
 ### What is left
 
-Two bugs are **open**, and `FeedTest` shows each. Both need a cursor that lies unused through two events.
+[Format 8 stores losses](losses.md). That closed the two bugs which stood here, a loss followed by the group's removal and a move followed by `--give-up`, and gave events ids that outlast a loss. Two are **open**, and `FeedTest` shows each.
 
-- **A loss, and then the group's removal.** Its log is gone, and a plain removal must not refuse a cursor, so a tie cannot count against it. A restore to before the group was founded is told, since the slots' holder has never heard of it.
-- **A move, and then `--give-up`.** The old group's log is whole, and the new one's empty slots look like any others.
-
-Both need a record of losses that moves with the slots, and so a new format. We looked for one in what is stored. Other groups' links show a fork only if sends were lost, and a new epoch after any election.
-Raising the slots' epochs at a loss would let a giver that went back win against the real holder.
+- **A restore, and then the group's removal.** A restore accepts no loss, so it leaves no record, and a tie cannot count against a plain removal.
+- **Needless 400s** near a move or a tie, for which `FeedJudge` still has its two excuses.
 
 ## What the tests found
 

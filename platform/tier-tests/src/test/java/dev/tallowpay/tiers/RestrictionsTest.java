@@ -9,11 +9,13 @@ import dev.tallowpay.store.api.v4.Bar;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -45,6 +47,20 @@ class RestrictionsTest extends Shop {
     static Stream<Arguments> cases() {
         return Stream.of(Change.values())
                 .flatMap(change -> Stream.of(Trouble.values()).map(trouble -> Arguments.of(change, trouble)));
+    }
+
+    @Test
+    void norDoesOneOnAShardThatHasLostItsBars(@TempDir Path dir) throws IOException {
+        Shard shoppers = world.shards.getFirst();
+        assertThat(sold()).hasSize(BUYERS);
+        settle();
+        Shard.Rollback unbarred = shoppers.copyTo(dir.resolve("copy"));
+        world.network.cut.add(List.of(world.pricing.get(1).host(), world.shardOf(merchant)));
+        edit(Calls.removeProduct(merchant, key(), "tea"));
+        unbarred.run();
+        AcceptedLosses.accept(world, shoppers);
+
+        assertThat(sold()).isEmpty();
     }
 
     @ParameterizedTest

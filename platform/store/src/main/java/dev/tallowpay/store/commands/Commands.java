@@ -20,6 +20,7 @@ import dev.tallowpay.store.api.v4.Reserve;
 import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Tick;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.FlatCheckout;
@@ -173,6 +174,10 @@ public final class Commands {
                     parts.links.acceptLoss();
                     parts.recounts.doubt(holdings.held());
                     parts.losses.accept(holdings.held());
+                    if (step.format() >= KnownCommands.LOSS_FORMAT) {
+                        // Every bar that it has lost is earlier.
+                        parts.bars.raiseAll(step.timeMs());
+                    }
                 }
                 appliedAWrite |= !parts.links.lostHistory();
             }

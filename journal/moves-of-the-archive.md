@@ -13,7 +13,7 @@ A model-run outside test found that a move [does not end the wait for a place th
 | A time limit for each call | Rejected on paper. A slow share would never take a large object, and each retry would leave another thread. |
 | **Each call to a folder has its own thread, and its caller waits only while the place is in use** | Chosen. Every caller already copes with a failed call, and a late answer reaches nobody. |
 
-It costs a thread's start for each call and each 256 KiB of a stream, which was not measured. No checkout makes such a call unless it needs archived history. A bucket's calls have time limits, and stay as they were.
+It costs a thread's start for each call and each 64 KiB of a stream, which was not measured. No checkout makes such a call unless it needs archived history. A bucket's calls have time limits, and stay as they were.
 
 ## The signpost
 
@@ -24,4 +24,7 @@ Replicas leave an object in the old place that names the new one. A leader lists
 - **Only a move that a running replica sees** takes a signpost down. With a file to go by, one current disk among old ones would take the rollback for a move back.
 - **Follow or refuse.** A replica follows signposts only to read the group's mark, so that the loss is named. The old place then counts as down until the topology names the new one. Following for writes too would have put the archive where no topology says.
 
-An old place that never takes a write again gets no signpost. If it can still be read, a rollback to before the move shows only what it had by then.
+## What it cannot show
+
+An old place that takes no write between the move and a rollback has no signpost. The outside test showed that: it kept the share frozen until the machine had gone back, and 20 of 20 keys paid again.
+The old disks and the old place are then just as they would be had the machine died before the move, and neither names the new place, so no rule can tell the two apart. Only refusing to leave a place that is down would, and that is when a move is needed.

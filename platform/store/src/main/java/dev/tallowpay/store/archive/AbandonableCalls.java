@@ -16,8 +16,8 @@ import java.util.concurrent.FutureTask;
  * waits only until this is closed. The caller then fails, as if the archive were down, and never hears how the call ended.
  */
 final class AbandonableCalls implements AutoCloseable {
-    /** So that a stream takes few threads. */
-    private static final int READ_BYTES = 256 << 10;
+    /** So that a stream takes few threads, and the many streams of a replay little heap. */
+    private static final int READ_BYTES = 64 << 10;
 
     private final Set<FutureTask<?>> awaited = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;

@@ -189,7 +189,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The checker](checker.md): millions of writes in bounded memory.
 - [Judging deadlines](judging-deadlines.md): without trusting the node.
 - [Excuses](excuses.md): what the checker may allow. *Its rule for overlapping faults is superseded by the next entry.*
-- [The promises](promise-list.md): all that the brief and the manual promise, as a list to test against.
+- [The promises](promise-list.md): all that the project and its manual promise, as a list to test against.
 - [Verdicts](verdicts.md): what a record cannot support.
 - [A measure that repeats](a-measure-that-repeats.md): 100%, faults in a row, long faults and the last thousandth.
 - [Broken builds](broken-builds.md): showing that the checker can fail.

@@ -12,7 +12,7 @@ The setting belongs in nginx's `events` block, which a file in its `http` block 
 
 ## The fork ran a queued call as another user
 
-**Found by** an independent tester, before any release had the fork: `harness/finds/clients-grpc-queued-call-runs-as-another`.
+**Found by** a model-run outside test, before any release had the fork: `harness/finds/clients-grpc-queued-call-runs-as-another`.
 
 **How it showed.** An interceptor started Bob's call where Alice's ended. Bob's handler read Alice as its user, 5 of 5 times, and never heard of its own cancellation.
 With `--late`, a stream that had expired in the queue started with Alice's deadline.

@@ -1,6 +1,6 @@
 # `Context.fork()` kept the deadline in three cases
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Forked work was cut off after the caller was told OK if it called over HTTP, or if the fork was made in a carried task or an HTTP callback: 30 of 30 calls.
 

@@ -1,6 +1,6 @@
 # The gauges of a rebuilt client showed the old one
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A channel was built again after a stall. It answered every call, and `stalled` stayed 1.
 

@@ -1,6 +1,6 @@
 # The gRPC guard failed behind an asynchronous interceptor
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Behind an interceptor that started calls on its own thread, every call ended in a `NullPointerException`.
 

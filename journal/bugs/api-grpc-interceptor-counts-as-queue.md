@@ -1,6 +1,6 @@
 # A gRPC interceptor's own time counted as a queue
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Behind an interceptor that took 60 ms, an idle service refused 716 of 1,000 calls.
 

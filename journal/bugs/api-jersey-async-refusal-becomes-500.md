@@ -21,7 +21,7 @@ The first version left the refusal uncommitted. Jersey then wrote a second answe
 
 ## An answered call counted as lost
 
-**Found by** an independent tester, before any release had the note: `harness/finds/clients-servlet-answered-call-counts-as-lost`.
+**Found by** a model-run outside test, before any release had the note: `harness/finds/clients-servlet-answered-call-counts-as-lost`.
 
 **How it showed.** An asynchronous handler read a third party's 429 and sent a 500. Its caller got a 503 with a hint.
 

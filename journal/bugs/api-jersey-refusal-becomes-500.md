@@ -1,6 +1,6 @@
 # With Jersey, a refusal became a 500
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With the service behind frozen, 100 of 100 calls to a JAX-RS resource got a 500 with no hint.
 

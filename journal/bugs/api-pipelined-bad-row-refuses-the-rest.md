@@ -1,6 +1,6 @@
 # A mistyped row in a pipelined upload got the good rows refused
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Of 600 pipelined price changes on an idle cluster, every tenth was `12.99`, and rightly got 400. After some 200 rows all the rest got 503 `overloaded`.
 

@@ -1,6 +1,6 @@
 # Spring's problem details made a 500 of a refusal
 
-**Found by** an independent tester, from the code.
+**Found by** a model-run outside test, from the code.
 
 **How it showed.** With problem details on, a refusal during serialisation was a 500 with no hint.
 

@@ -1,6 +1,6 @@
 # Prompt refunds were told to wait up to a minute
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** On a healthy cluster, ten refunds a second that outran their credits were told to wait up to 57 s. Under 0.4.0 it was 1 s.
 

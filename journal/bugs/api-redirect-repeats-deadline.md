@@ -1,6 +1,6 @@
 # A redirected request repeats the first `Deadline-Ms`
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** After a redirect that took 1 s, the second request claimed the same 29,841 ms as the first.
 

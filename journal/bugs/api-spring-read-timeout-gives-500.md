@@ -1,6 +1,6 @@
 # Spring's read timeout gave a 500 with no hint
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With `setReadTimeout` and a frozen service behind, 20 of 20 calls got a bare 500.
 

@@ -1,6 +1,6 @@
 # Over TLS, a caller who closed its half got no answer
 
-**Found by** an independent tester. Release 0.4.0 has it too.
+**Found by** a model-run outside test. Release 0.4.0 has it too.
 
 **How it showed.** A caller sent a checkout over TLS 1.3, then `close_notify`, and read. All 20 were applied and none was answered. Closing only TCP's half was answered.
 

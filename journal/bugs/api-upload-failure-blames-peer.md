@@ -1,6 +1,6 @@
 # A request body that could not be read was blamed on the peer
 
-**Found by** an independent tester, from the code.
+**Found by** a model-run outside test, from the code.
 
 **How it showed.** A publisher's own `IOException` came out as an `UnansweredException`, and counted as a call that the peer left unanswered.
 

@@ -1,6 +1,6 @@
 # After a gateway's pause, the Java client called valid reads malformed
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With a budget of 2 s and no HTTP/2 connection yet, a pause of 1 s ended 84 to 165 of 750 reads with 400 `malformed_request`, on Java 17 and 25.
 

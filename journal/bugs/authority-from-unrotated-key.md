@@ -1,6 +1,6 @@
 # A host with an old token key made another certificate authority
 
-**Found by** an independent tester, from the code. The test below reproduced it.
+**Found by** a model-run outside test, from the code. The test below reproduced it.
 
 **How it showed.** After a rotation under 0.4.0, `tls` was turned on host by host. The store's host made an authority of its own, which the others do not trust.
 

@@ -1,6 +1,6 @@
 # A cut from a deposed leader
 
-**Found by:** An independent tester, who cut off the host that ran `backup`.
+**Found by:** A model-run outside test, who cut off the host that ran `backup`.
 
 **How it showed:** The backup lacked 150 of 631 checkouts that were acknowledged before its printed time.
 

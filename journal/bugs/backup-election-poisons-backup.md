@@ -1,6 +1,6 @@
 # A backup whose restored cluster never survived a restart
 
-**Found by:** An independent tester, who stopped a leader during `backup`.
+**Found by:** A model-run outside test, who stopped a leader during `backup`.
 
 **How it showed:** The restored cluster served and balanced. After `down` and `up`, all three replicas called each other strangers.
 

@@ -1,6 +1,6 @@
 # `up` gave a half-restored folder a topology
 
-**Found by:** An independent tester, who killed `restore` early.
+**Found by:** A model-run outside test, who killed `restore` early.
 
 **How it showed:** `up` refused the folder, but had made it a `small` cluster first. The repeated restore failed, or kept that topology and lost TLS.
 

@@ -1,6 +1,6 @@
 # Credits settled into a group that was known to be rolled back
 
-**Found by:** An independent tester, following the runbook for `HistoryLost`.
+**Found by:** A model-run outside test, following the runbook for `HistoryLost`.
 
 **How it showed:** 20 acknowledged top-ups waited for a stopped group. It started on old folders, and was found out. With its newest folders put back it was still called rolled back, and the 20 credits never arrived.
 

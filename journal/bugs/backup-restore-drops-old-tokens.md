@@ -1,6 +1,6 @@
 # A restore refused tokens from before an unfinished rotation
 
-**Found by:** An independent tester.
+**Found by:** A model-run outside test.
 
 **How it showed:** After `rotate token`, `backup` and a restore, five of five valid tokens got 401.
 

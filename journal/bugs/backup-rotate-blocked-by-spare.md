@@ -1,6 +1,6 @@
 # `rotate token` could not finish beside a host whose only gateway was a spare
 
-**Found by** an independent tester, on a healthy cluster. A leaked key stayed good meanwhile.
+**Found by** a model-run outside test, on a healthy cluster. A leaked key stayed good meanwhile.
 
 **Cause.** A silent node needed a neighbour on its host to vouch for the key file, and only gateways were asked about the token key.
 

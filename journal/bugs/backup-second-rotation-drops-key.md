@@ -1,6 +1,6 @@
 # A rotation to a chosen key dropped the key before last
 
-**Found by** an independent tester: a second rotation with no `--retire` in between exited 0, and unexpired tokens got 401.
+**Found by** a model-run outside test: a second rotation with no `--retire` in between exited 0, and unexpired tokens got 401.
 
 **Cause.** The check for a key that is still accepted was made only when the command generated the next one.
 

@@ -1,6 +1,6 @@
 # Two keys with accented letters became one
 
-**Found.** An independent tester bought twice, with the keys `order-Ä-1` and `order-Ö-1`. Both were `APPLIED`, and one was paid.
+**Found.** A model-run outside test bought twice, with the keys `order-Ä-1` and `order-Ö-1`. Both were `APPLIED`, and one was paid.
 
 **Cause.** Over HTTP/1.1 java.net.http writes `?` for a letter outside ASCII, which makes a valid key. Java's UTF-8 encoder does the same to half a surrogate
 pair, in a path or a body, so a top-up could reach another shopper.

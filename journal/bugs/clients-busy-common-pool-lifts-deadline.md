@@ -1,6 +1,6 @@
 # A busy common pool lifted the deadline of a body
 
-**Found.** An independent tester kept the common pool busy. A stalled body was not ended at its deadline of 1 s.
+**Found.** A model-run outside test kept the common pool busy. A stalled body was not ended at its deadline of 1 s.
 
 **Cause.** `TimedBody` ran its expiry on that pool.
 

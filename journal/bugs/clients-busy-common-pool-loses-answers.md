@@ -1,6 +1,6 @@
 # A busy common pool hid answers from the Java client
 
-**Found.** An independent tester kept the common pool busy. A checkout that was answered at once ended `UNKNOWN` after 21 s.
+**Found.** A model-run outside test kept the common pool busy. A checkout that was answered at once ended `UNKNOWN` after 21 s.
 
 **Cause.** The JDK completes the future of `sendAsync` on that pool, whatever executor the client has.
 

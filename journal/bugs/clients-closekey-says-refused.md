@@ -1,6 +1,6 @@
 # `closeKey` said `REFUSED` for a close that took effect
 
-**Found.** An independent tester dropped the answers to five closes. All were `REFUSED`, and all five keys were closed for good.
+**Found.** A model-run outside test dropped the answers to five closes. All were `REFUSED`, and all five keys were closed for good.
 
 **Cause.** The client took "has an `Idempotency-Key`" for "is a write". A close has none.
 

@@ -1,6 +1,6 @@
 # `curl --http2` failed on long answers
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With curl 7.88, 123 of 300 fetches of `/openapi.json` over `Upgrade: h2c` ended with "connection buffer size is too small".
 

@@ -1,6 +1,6 @@
 # Behind a forward proxy the Java client never sent a call again
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With `-Dhttp.proxyHost` and no direct way out, 10 of 10 checkouts whose connection closed waited 15 to 25 s and ended `UNKNOWN`.
 

@@ -1,6 +1,6 @@
 # The gRPC guard dropped work that a handler had detached
 
-**Found.** An independent tester filed receipts from a forked context. All 50 orders were answered, and no receipt was filed.
+**Found.** A model-run outside test filed receipts from a forked context. All 50 orders were answered, and no receipt was filed.
 
 **Cause.** The errand was a value of the context, so it survived `fork()`, and its deadline was put on every call. Under `Context.ROOT` the thread's errand did
 the same.

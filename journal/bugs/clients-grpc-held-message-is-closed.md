@@ -1,6 +1,6 @@
 # The gRPC guard passed on a message that gRPC had closed
 
-**Found by** an independent tester. It came with [the fix for refused calls that ran](clients-grpc-refused-but-ran.md); release 0.4.0 does not have it.
+**Found by** a model-run outside test. It came with [the fix for refused calls that ran](clients-grpc-refused-but-ran.md); release 0.4.0 does not have it.
 
 **How it showed.** Every call to a service under `ServerInterceptors.useInputStreamMessages` ended `UNKNOWN`.
 

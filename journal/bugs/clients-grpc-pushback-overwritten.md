@@ -1,6 +1,6 @@
 # The gRPC guard replaced a handler's "do not retry"
 
-**Found.** An independent tester set a pushback of -1 on the trailers of a refusal from below. The guard booked a retry, and 20 of 400 orders were charged
+**Found.** A model-run outside test set a pushback of -1 on the trailers of a refusal from below. The guard booked a retry, and 20 of 400 orders were charged
 twice.
 
 **Cause.** The handler was given the inner guard's pushback, so the outer guard could not tell whose it was.

@@ -1,6 +1,6 @@
 # The gRPC guard ran a queued call as another user
 
-**Found by** an independent tester, before any release had the cause.
+**Found by** a model-run outside test, before any release had the cause.
 
 **How it showed.** An interceptor started Bob's call where Alice's ended, and Bob's handler read Alice as its user.
 

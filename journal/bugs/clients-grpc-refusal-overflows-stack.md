@@ -1,6 +1,6 @@
 # A guarded channel's refusals overflowed the caller's stack
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A worker began each call when the last had ended. Once its peer was killed it overflowed its stack, and 27,000 of 30,000 items never ended.
 

@@ -1,6 +1,6 @@
 # The gRPC guard refused calls whose handler had run
 
-**Found.** An independent tester paused a grpc-kotlin service. Calls were told "refused before the handler started", and were charged.
+**Found.** A model-run outside test paused a grpc-kotlin service. Calls were told "refused before the handler started", and were charged.
 
 **Cause.** The guard judged a call at its half-close, when the stubs of grpc-java start a handler. It had already passed the message on, and grpc-kotlin starts
 on that.

@@ -1,6 +1,6 @@
 # Java 25 resent checkouts unseen behind HAProxy
 
-**Found.** An independent tester killed a gateway behind an HAProxy that resends nothing. Up to 10 paid checkouts a run were `REFUSED`.
+**Found.** A model-run outside test killed a gateway behind an HAProxy that resends nothing. Up to 10 paid checkouts a run were `REFUSED`.
 
 **Cause.** HAProxy answers `REFUSED_STREAM` when a reused connection to a gateway closes, though it had passed the request on. Java 25 then sends it again, and
 the client saw only the second answer.

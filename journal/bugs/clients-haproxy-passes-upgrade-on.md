@@ -1,6 +1,6 @@
 # HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it shows.** Behind HAProxy 2.6 in clear text, with `proto h2` on its servers, the Java client's reads get 502, on Java 17 and 25. So does `curl --http2`. Checkouts pass.
 

@@ -1,6 +1,6 @@
 # The switch for hidden retries stopped the Java client from failing over
 
-**Found.** An independent tester called `turnOffHiddenRetries()` in a program that also used the client, with two of three gateways dead. Up to 52 of 100
+**Found.** A model-run outside test called `turnOffHiddenRetries()` in a program that also used the client, with two of three gateways dead. Up to 52 of 100
 checkouts ended `UNKNOWN`, and none of those had been sent.
 
 **Cause.** With that switch the JDK reports a refused connection as `IOException: Too many retries`. The client looked only at the outermost exception.

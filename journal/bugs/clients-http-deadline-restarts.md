@@ -1,6 +1,6 @@
 # `GuardedHttpClient` outlived its deadline
 
-**Found.** An independent tester allowed redirects. Under a deadline of 1 s, calls took 1.6 s, 3.2 s, or as long as the peer stayed frozen. A request's own
+**Found.** A model-run outside test allowed redirects. Under a deadline of 1 s, calls took 1.6 s, 3.2 s, or as long as the peer stayed frozen. A request's own
 timeout did not bound its body.
 
 **Cause.** The deadline was left to `HttpRequest.timeout`. The JDK starts that afresh for each redirect and resend, and stops it while it skips a redirect's

@@ -1,6 +1,6 @@
 # On Jetty some answers left without a hint
 
-**Found.** An independent tester saw it for a 503 with a body of 8 to 32 KiB, and for a 504 from a listener for a timeout.
+**Found.** A model-run outside test saw it for a 503 with a body of 8 to 32 KiB, and for a 504 from a listener for a timeout.
 
 **Cause.** Jetty sends a write of over 8 KiB at once, though its buffer is larger. It also sends the head before it calls `onComplete`.
 

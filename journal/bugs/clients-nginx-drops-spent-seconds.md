@@ -1,6 +1,6 @@
 # nginx dropped an outer balancer's Spent-Seconds
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Through `ops/nginx.conf`, 10 of 10 checkouts with `Deadline-Ms: 2000` and `Spent-Seconds: 5.000` were paid.
 

@@ -1,6 +1,6 @@
 # The nginx file did not say how to reach gateways with TLS
 
-**Found.** An independent tester put the addresses of a cluster with TLS into `ops/nginx.conf`, which asked for nothing else. Every write got 503.
+**Found.** A model-run outside test put the addresses of a cluster with TLS into `ops/nginx.conf`, which asked for nothing else. Every write got 503.
 
 **Cause.** The file spoke plain HTTP, and gateways off loopback use TLS.
 

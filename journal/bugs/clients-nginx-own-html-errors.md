@@ -1,6 +1,6 @@
 # Some of nginx's own errors were still HTML
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** nginx's 405, 501 and 505 had no `Outcome`. Nor had its 500, which came when it could not store a body or had no connection left.
 

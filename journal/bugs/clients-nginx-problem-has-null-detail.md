@@ -1,6 +1,6 @@
 # Behind nginx, a problem's `detail` was null
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With no gateway alive, the Java client gave a `Problem` whose `detail()` was null, which its type rules out.
 

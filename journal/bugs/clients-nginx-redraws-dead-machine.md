@@ -1,6 +1,6 @@
 # nginx drew a dead machine again and again
 
-**Found by** an independent tester. It came with [the fix for resent deadlines](clients-nginx-restarts-deadline.md); release 0.4.0's file does not have it.
+**Found by** a model-run outside test. It came with [the fix for resent deadlines](clients-nginx-restarts-deadline.md); release 0.4.0's file does not have it.
 
 **How it showed.** One of two gateways' machines dropped every SYN, and 40 of 600 checkouts ran out of time beside the healthy one.
 

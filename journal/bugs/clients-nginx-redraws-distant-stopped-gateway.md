@@ -1,6 +1,6 @@
 # nginx ran out of rounds beside a living gateway
 
-**Found by** independent testers, in three ways.
+**Found by** model-run outside tests, in three ways.
 
 **How it showed.** nginx said "No gateway answered" to 2 of 600 checkouts with three of four machines dead (`clients-nginx-redraws-dead-machine --most`), and to about 20 of 600 with two of three gateways stopped, 8 ms away.
 A rolling restart on starved cores lost 1 of 50,605, probably in the same way.

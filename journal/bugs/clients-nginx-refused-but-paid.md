@@ -1,6 +1,6 @@
 # Behind nginx, paid checkouts were answered `refused`
 
-**Found.** An independent tester paused the store and killed one of two gateways behind `ops/nginx.conf`. About a dozen checkouts a run, each sent once, were
+**Found.** A model-run outside test paused the store and killed one of two gateways behind `ops/nginx.conf`. About a dozen checkouts a run, each sent once, were
 answered `Outcome: refused` and were paid.
 
 **Cause.** nginx resent what the dead gateway had already passed on. The second gateway refused its own copy, and that header went out unchanged.

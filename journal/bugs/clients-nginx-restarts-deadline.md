@@ -1,6 +1,6 @@
 # Behind nginx a resent checkout got its deadline afresh
 
-**Found.** An independent tester hung a gateway and killed it 8 s later. Checkouts with a deadline of 2 s were then started at the other gateway, and charged.
+**Found.** A model-run outside test hung a gateway and killed it 8 s later. Checkouts with a deadline of 2 s were then started at the other gateway, and charged.
 
 **Cause.** nginx resent the same headers, and `Deadline-Ms` is a duration.
 

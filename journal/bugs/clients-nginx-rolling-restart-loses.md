@@ -1,6 +1,6 @@
 # Graceful restarts behind nginx lose checkouts
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Two gateways were restarted in turn under 500 checkouts a second. 176 of 39,017 ended `REFUSED` with 429 `retry_budget`; after the changes to ops/nginx.conf, 48 of 29,097.
 

@@ -1,6 +1,6 @@
 # nginx gave up after three dead gateways
 
-**Found.** An independent tester stopped three of six gateways. The same 13 of 600 checkouts failed on every try, and 20 shoppers could neither read nor close a
+**Found.** A model-run outside test stopped three of six gateways. The same 13 of 600 checkouts failed on every try, and 20 shoppers could neither read nor close a
 key.
 
 **Cause.** The hash gives each key a fixed order of gateways, none is ever skipped, and `proxy_next_upstream_tries 3` ended the search.

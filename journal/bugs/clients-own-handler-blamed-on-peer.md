@@ -1,6 +1,6 @@
 # A caller's failing body handler made a healthy peer stalled
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With a handler or parser that threw, over half of 100 calls to a healthy server were refused as `stalled`.
 

@@ -1,6 +1,6 @@
 # A request's own timeout did not bound its body
 
-**Found.** An independent tester called a peer with a timeout of 1 s, for a caller that sent no deadline. The peer stalled in the body, and the call had not
+**Found.** A model-run outside test called a peer with a timeout of 1 s, for a caller that sent no deadline. The peer stalled in the body, and the call had not
 ended after 20 s.
 
 **Cause.** The timeout was sent as `Deadline-Ms`, but only the errand's deadline was given to the body.

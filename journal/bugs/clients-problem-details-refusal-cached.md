@@ -1,6 +1,6 @@
 # A refusal in Spring's problem details was cached
 
-**Found by** an independent tester, trying to break [the fix for problem details](api-problem-details-hide-refusal.md).
+**Found by** a model-run outside test, trying to break [the fix for problem details](api-problem-details-hide-refusal.md).
 
 **How it showed.** The 504 kept the handler's `max-age=3600`, and a cache served it long after the stall.
 

@@ -1,6 +1,6 @@
 # A cache kept a refusal
 
-**Found.** An independent tester put a cache before a handler that set `Cache-Control` and then met a stall of 2 s. Other shoppers got that refusal long after.
+**Found.** A model-run outside test put a cache before a handler that set `Cache-Control` and then met a stall of 2 s. Other shoppers got that refusal long after.
 
 **Cause.** The refusal kept all of the handler's headers.
 

@@ -1,6 +1,6 @@
 # A refused gRPC call said that it was ready
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** `isReady()` was true on a call that the guard had refused, so a sender that writes while it is true would not stop.
 

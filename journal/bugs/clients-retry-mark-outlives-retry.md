@@ -1,6 +1,6 @@
 # A stream that opened on a retry stayed a retry
 
-**Found.** An independent tester opened a gRPC stream on its second attempt. Long afterwards, with both services idle, nearly all its calls below were refused.
+**Found.** A model-run outside test opened a gRPC stream on its second attempt. Long afterwards, with both services idle, nearly all its calls below were refused.
 
 **Cause.** The errand marked every call as a retry for as long as the stream lived, and the service below allows only a share of those.
 

@@ -1,6 +1,6 @@
 # An answered call counted as lost
 
-**Found by** an independent tester, before any release had the cause.
+**Found by** a model-run outside test, before any release had the cause.
 
 **How it showed.** An asynchronous handler read a third party's 429 and sent a 500. Its caller got a 503 with a hint.
 

@@ -1,6 +1,6 @@
 # The filter changed what plain servlets do
 
-**Found by** an independent tester. No fault was needed.
+**Found by** a model-run outside test. No fault was needed.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -10,7 +10,7 @@
 
 **Test.** `GuardFilterTest.whatTheContainerDoesIsUnchanged`, whose three cases failed before. The script holds, also with Jetty.
 
-**The first fix** formatted twice, once to learn the length. An independent tester showed that an argument with state then printed `row 2` for `row 1`
+**The first fix** formatted twice, once to learn the length. A model-run outside test showed that an argument with state then printed `row 2` for `row 1`
 (`harness/finds/clients-servlet-answered-call-counts-as-lost/run --printf`). Now the text is formatted once and counts as long. `GuardFilterTest.printfReadsEachArgumentOnce` failed before.
 
 **Cost.** A 429, 503 or 504 that is written with `printf` gets its hint early, and has it taken back if the application changes its mind.

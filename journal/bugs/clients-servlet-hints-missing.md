@@ -1,6 +1,6 @@
 # A 503 left without a hint after a forward, or with its length set last
 
-**Found.** An independent tester answered 503 in both ways on Tomcat. Neither had `Retry-After`.
+**Found.** A model-run outside test answered 503 in both ways on Tomcat. Neither had `Retry-After`.
 
 **Cause.** The hint was written at the last moment, and in these cases the container ends the response without calling the wrapper.
 

@@ -1,6 +1,6 @@
 # A refusal inside an include became 200 with a cut page
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With the filter mapped to `INCLUDE` too, a page whose included part lost a call was answered 200 with only its end.
 

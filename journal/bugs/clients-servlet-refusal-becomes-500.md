@@ -1,6 +1,6 @@
 # A refusal from below became a bare 500
 
-**Found.** An independent tester threw an `UnansweredException` in a task of `AsyncContext.start`, which hung for 30 s, and during Spring's serialisation.
+**Found.** A model-run outside test threw an `UnansweredException` in a task of `AsyncContext.start`, which hung for 30 s, and during Spring's serialisation.
 
 **Cause.** Neither passes through the filter. Spring calls `sendError(500)` for the second.
 

@@ -1,6 +1,6 @@
 # A slow service had most of every burst refused
 
-**Found.** An independent tester sent bursts of 100 calls to a healthy method that takes 1 s. 57 to 59 of each were refused, in the 15th burst as in the second.
+**Found.** A model-run outside test sent bursts of 100 calls to a healthy method that takes 1 s. 57 to 59 of each were refused, in the 15th burst as in the second.
 
 **Cause.** Each burst looked like a stall. Its first answer wrote off all its calls, so the gate never timed one.
 

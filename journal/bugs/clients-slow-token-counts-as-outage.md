@@ -1,6 +1,6 @@
 # A slow token passed for a late connection
 
-**Found.** An independent tester let a token renewal take 3 s. Half the calls that waited for it took up to 26 s more, and some were lost.
+**Found.** A model-run outside test let a token renewal take 3 s. Half the calls that waited for it took up to 26 s more, and some were lost.
 
 **Cause.** The attempt's clock started before the token was asked for. So the request was called off as late, and came back as a retry that had to ask for room.
 

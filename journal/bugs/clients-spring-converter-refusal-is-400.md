@@ -1,6 +1,6 @@
 # A refusal in a Spring converter became 400
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A converter looked a product up during a stall. The device got 400 with no hint, and so never came back.
 

@@ -1,6 +1,6 @@
 # Spring answered 200 for an order whose dependency had died
 
-**Found.** An independent tester killed the stock service of `examples/spring-boot`. All 20 orders got 500 without a hint on Spring Boot 4.2.0, and `200 OK` on
+**Found.** A model-run outside test killed the stock service of `examples/spring-boot`. All 20 orders got 500 without a hint on Spring Boot 4.2.0, and `200 OK` on
 4.0.0 and 3.5.7.
 
 **Cause.** The `UnansweredException` had an `EOFException` at the bottom of its causes. Spring takes that, or a last message with "broken pipe" or "connection

@@ -1,6 +1,6 @@
 # The Java client stays with a gateway that is cut off from the pricing tier
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it shows.** One of two gateways loses its links to the pricing node, and its `/readyz` stays 200. In two runs, 9 and 7 of 16 clients failed all their calls for over 20 s. With that gateway killed instead, none did.
 

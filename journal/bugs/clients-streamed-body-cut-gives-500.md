@@ -1,6 +1,6 @@
 # A streamed body that broke off was no refusal
 
-**Found.** An independent tester reset a connection in the middle of a body that Spring's `RestClient` was reading. The caller got a bare 500.
+**Found.** A model-run outside test reset a connection in the middle of a body that Spring's `RestClient` was reading. The caller got a bare 500.
 
 **Cause.** `send` had already returned the stream. Only a deadline reached its reader as an `UnansweredException`.
 

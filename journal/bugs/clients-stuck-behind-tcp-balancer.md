@@ -1,6 +1,6 @@
 # Behind a TCP balancer the Java client never left a silent gateway
 
-**Found.** An independent tester froze a gateway behind HAProxy. All 130 later checkouts of one client ended `UNKNOWN`, while new clients were served at once.
+**Found.** A model-run outside test froze a gateway behind HAProxy. All 130 later checkouts of one client ended `UNKNOWN`, while new clients were served at once.
 
 **Cause.** java.net.http keeps one HTTP/2 connection to an address until TCP ends it. A timeout resets only the stream.
 

@@ -1,6 +1,6 @@
 # The Java client said `REFUSED` for a paid checkout when a TLS connection closed
 
-**Found.** An independent tester closed TLS 1.2 connections after the request had been passed on. One close in 1,000 to 5,000 gave `REFUSED` for a key that was
+**Found.** A model-run outside test closed TLS 1.2 connections after the request had been passed on. One close in 1,000 to 5,000 gave `REFUSED` for a key that was
 applied.
 
 **Cause.** The client took an `SSLHandshakeException` for proof that nothing was sent. java.net.http also throws it on an established connection. The same trust

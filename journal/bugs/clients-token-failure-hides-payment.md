@@ -1,6 +1,6 @@
 # A failing token supplier hid a payment
 
-**Found.** An independent tester killed a gateway under a checkout, and made the token supplier throw. `send()` threw "the call could not be made", and the
+**Found.** A model-run outside test killed a gateway under a checkout, and made the token supplier throw. `send()` threw "the call could not be made", and the
 checkout was paid.
 
 **Cause.** An exception in any step replaced the outcome so far.

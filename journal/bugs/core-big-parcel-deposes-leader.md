@@ -1,6 +1,6 @@
 # One parcel deposed its destination's leader again and again
 
-**Found by:** An independent tester.
+**Found by:** A model-run outside test.
 
 **How it showed:** With 40 Mbit/s between replicas, a backlog of 24,000 credits caused over 100 elections in 76 s.
 

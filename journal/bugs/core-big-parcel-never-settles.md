@@ -1,6 +1,6 @@
 # A backlog of credits never crossed a slow link
 
-**Found by:** An independent tester.
+**Found by:** A model-run outside test.
 
 **How it showed:** With 20 Mbit/s between ledger and stores, 24,512 credits still waited 65 s after a stall, and the healthy group refused most writes.
 

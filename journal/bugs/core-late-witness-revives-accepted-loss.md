@@ -1,6 +1,6 @@
 # A caller that missed `accept-loss` stopped the group again
 
-**Found by** an independent tester, trying to break [callers as witnesses](record-K1-whole-hosts-rolled-back.md).
+**Found by** a model-run outside test, trying to break [callers as witnesses](record-K1-whole-hosts-rolled-back.md).
 
 **How it showed.** A group's hosts went back from term 6 to term 1 while a pricing node was paused, and the loss was accepted in term 2. When that node returned, the group stopped with `history_lost`.
 No answer was wrong, but putting the newest data back, as `up` advises, would have dropped the writes since `accept-loss`.

@@ -1,6 +1,6 @@
 # A node that came back on another machine looked like its callers' standstill
 
-**Found by** an independent tester, trying to break [the fix for paused machines](paused-vm-charges-old-price.md), which caused it.
+**Found by** a model-run outside test, trying to break [the fix for paused machines](paused-vm-charges-old-price.md), which caused it.
 
 **How it showed.** A replica restarted at its address with a longer uptime. Every node that dialled it closed its own callers' links, and a few dozen checkouts were refused or unknown.
 

@@ -1,6 +1,6 @@
 # A replica without its lineage refused its own folder
 
-**Found.** An independent tester cut the log of a follower and deleted `state/db/lineage`. The replica said that it held another history.
+**Found.** A model-run outside test cut the log of a follower and deleted `state/db/lineage`. The replica said that it held another history.
 
 **Cause.** A missing file passed for data of a release before 0.4.0, though the folder had labels, which are written after it.
 

@@ -1,6 +1,6 @@
 # A node that could open no file for a moment exited
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With their limit of open files lowered for 6 s, all three replicas ended: `/proc/thread-self/schedstat: Too many open files`.
 

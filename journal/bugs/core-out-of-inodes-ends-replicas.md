@@ -1,6 +1,6 @@
 # A disk without inodes ended its replica
 
-**Found.** An independent tester used up the inodes of two disks for 55 s. Both replicas exited, and the shard stayed down.
+**Found.** A model-run outside test used up the inodes of two disks for 55 s. Both replicas exited, and the shard stayed down.
 
 **Cause.** `Flusher.retry` gave up after 30 s unless few bytes were free. It did so because only a restart could open RocksDB again.
 

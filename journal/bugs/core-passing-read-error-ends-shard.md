@@ -1,6 +1,6 @@
 # A passing read error stopped a shard whose files were whole
 
-**Found.** An independent tester failed the reads of one journal file for 15 s on all three replicas. Each called its state damaged, and the shard stayed down until a restart.
+**Found.** A model-run outside test failed the reads of one journal file for 15 s on all three replicas. Each called its state damaged, and the shard stayed down until a restart.
 
 **Cause.** A damaged state was not used again, and only a sound peer's could replace it.
 

@@ -1,6 +1,6 @@
 # After its callers pause, a healthy cluster refuses fresh keys
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** 2,000 shoppers paused for 10 s and came back at twice their rate. 3,045 of 6,000 new checkouts got 429 `retry_budget`.
 

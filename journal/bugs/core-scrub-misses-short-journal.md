@@ -1,6 +1,6 @@
 # The scrub passed a journal that had lost its end
 
-**Found.** As a lead from reading the code. An independent tester then halved a leader's journal file. The leader never noticed, and no follower could be repaired from it.
+**Found.** As a lead from reading the code. A model-run outside test then halved a leader's journal file. The leader never noticed, and no follower could be repaired from it.
 
 **Cause.** `Frames.verify` allowed any end, since the file might be growing. That also hid a bad length in the last frame, in snapshots and backups too.
 

@@ -1,6 +1,6 @@
 # A leader with slow reads never handed over
 
-**Found by:** An independent tester, who delayed each read of the leader's apply thread by 50 ms.
+**Found by:** A model-run outside test, who delayed each read of the leader's apply thread by 50 ms.
 
 **How it showed:** 218 of 600 checkouts were applied, beside two healthy replicas.
 

@@ -1,6 +1,6 @@
 # A gateway's standstill during a stall blocked its queue
 
-**Found by** an independent tester, trying to break [the fix for paused machines](paused-vm-charges-old-price.md), which caused it.
+**Found by** a model-run outside test, trying to break [the fix for paused machines](paused-vm-charges-old-price.md), which caused it.
 
 **How it showed.** After a standstill of 0.3 s in a stall of 3 s, goodput stayed at 4% for 28 s.
 

@@ -1,6 +1,6 @@
 # After a node's clock stood still, it ran expired work for hours
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A ledger was suspended for 8 s, with its monotonic clock leaving that time out. Twenty seconds later it started and charged three checkouts 3.5 s after their deadlines.
 

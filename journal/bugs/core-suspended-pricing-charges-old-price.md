@@ -1,6 +1,6 @@
 # A suspended pricing node charged a replaced price
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A pricing node's machine was suspended for 35 s while a price was raised. On waking it accepted checkouts at the old price.
 

@@ -1,6 +1,6 @@
 # A leader that callers could not reach kept its shard
 
-**Found by:** An independent tester, who cut the leader's host from that of the other tiers.
+**Found by:** A model-run outside test, who cut the leader's host from that of the other tiers.
 
 **How it showed:** 0 of 450 checkouts were applied in 45 s, and all three replicas were ready.
 

@@ -1,6 +1,6 @@
 # Advances of a window's spare added up over flows and gateways
 
-**Found by** an independent tester, in a change that was never released.
+**Found by** a model-run outside test, in a change that was never released.
 
 **How it showed.** After a 4 s stall in light traffic, pricing received 1.40 times its organic calls. With closes beside a busy flow it was 1.35, and with quiet gateways beside a busy one 1.25. Release 0.4.0 stayed under 1.2 in the first two.
 

@@ -1,6 +1,6 @@
 # A write with a bad request line got no Outcome
 
-**Found by** an independent tester, without a script.
+**Found by** a model-run outside test, without a script.
 
 **How it showed.** The 400 or 414 for a garbled or overlong HTTP/1.1 request line had no `Outcome` header.
 

@@ -1,6 +1,6 @@
 # One shopper's removed cart lines stalled its shard
 
-**Found.** An independent tester put 20,000 products into one cart and took them out, then sent a burst of removals. Other shoppers' checkouts failed or took over 1 s, for up to 6 s.
+**Found.** A model-run outside test put 20,000 products into one cart and took them out, then sent a burst of removals. Other shoppers' checkouts failed or took over 1 s, for up to 6 s.
 
 **Cause.** Rows left their owner's head at 1 KiB, for good. Outside it each deleted row leaves a tombstone, and every edit scans the cart across all of them, on the apply thread.
 

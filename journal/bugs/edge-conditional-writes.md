@@ -1,6 +1,6 @@
 # Conditional writes were carried out
 
-**Found by** an independent tester, without a script.
+**Found by** a model-run outside test, without a script.
 
 **How it showed.** A write with `If-Unmodified-Since`, or `If-None-Match` with a tag, was applied, though the manual says that conditional requests are refused.
 

@@ -1,6 +1,6 @@
 # A full outbox was called a stall
 
-**Found by** an independent tester, without a script.
+**Found by** a model-run outside test, without a script.
 
 **How it showed.** With a full outbox and only top-ups arriving, most got 503 `stalled` in place of 429.
 

@@ -1,6 +1,6 @@
 # A caller who half-closed lost its answers
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Over 64 pipelined checkouts followed by `shutdown(SHUT_WR)` lost their last 65 answers, and two of those were charged. A single answer larger than the socket's buffer was cut off too, over both protocols.
 

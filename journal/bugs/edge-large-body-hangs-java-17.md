@@ -1,6 +1,6 @@
 # An oversized body ended unknown on Java 17
 
-**Found by** an independent tester, without a script.
+**Found by** a model-run outside test, without a script.
 
 **How it showed.** On a warm HTTP/2 connection, Java 17's client timed out on bodies of 70 KB, 300 KB and 5 MB: 30 of 30. Java 25 got 413.
 

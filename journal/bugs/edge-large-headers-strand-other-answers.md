@@ -1,6 +1,6 @@
 # Window updates were ignored after oversized headers
 
-**Found by** independent testers.
+**Found by** model-run outside tests.
 
 **How it showed.** After a header block of over 32 KiB, an answer that did not fit the caller's HTTP/2 window never came, even for a checkout that was paid.
 

@@ -1,6 +1,6 @@
 # A healthy, lightly used cluster refused a quarter of bursty checkouts
 
-**Found by** an independent tester, trying to break the second attempt at [holds in light traffic](load-K19-simulated-amplification.md), which caused it.
+**Found by** a model-run outside test, trying to break the second attempt at [holds in light traffic](load-K19-simulated-amplification.md), which caused it.
 
 **How it showed.** With no fault, four gateways gave 429 to about 700 of 2,800 fresh checkouts that came in bursts over a few connections. Release 0.4.0 refused none.
 

@@ -1,6 +1,6 @@
 # After a quiet gateway's pause, an idle cluster refused a third of its requests
 
-**Found by** an independent tester, in a change that was never released.
+**Found by** a model-run outside test, in a change that was never released.
 
 **How it showed.** Four gateways shared 60 checkouts a second. One was frozen for 3 s. For 20 s after its return, all refused 26 to 40% of new checkouts, in five runs of five. Release 0.4.0 refused none.
 

@@ -1,6 +1,6 @@
 # Beside a dead machine, nginx uses up short deadlines
 
-**Found by** an independent tester, trying to break [the fix for a dead machine](clients-nginx-redraws-dead-machine.md), which caused it.
+**Found by** a model-run outside test, trying to break [the fix for a dead machine](clients-nginx-redraws-dead-machine.md), which caused it.
 
 **How it showed.** With one of two gateways' machines dead, half of the checkouts with a deadline of 1 s expired. Before that fix a quarter did.
 
@@ -16,4 +16,4 @@ With three of four machines dead (`clients-nginx-redraws-dead-machine --most`), 
 
 **Cost.** A request that meets a dead machine loses up to 0.1 s more of its deadline than it has used. If it then meets two more, or gateways that take over 50 ms to connect, that is 0.55 s as before.
 
-**The test's first version** told by 45 ms of timing whether a round had gone on. An independent tester showed that it missed a broken configuration on busy cores. It now reads that from nginx's log, and accepts `unknown` only after all nine rounds.
+**The test's first version** told by 45 ms of timing whether a round had gone on. A model-run outside test showed that it missed a broken configuration on busy cores. It now reads that from nginx's log, and accepts `unknown` only after all nine rounds.

@@ -1,6 +1,6 @@
 # A paid checkout with a padded key was replayed as not applied
 
-**Found by** an independent tester, trying to break [the fix for padded keys](ops-padded-key-pays-twice.md).
+**Found by** a model-run outside test, trying to break [the fix for padded keys](ops-padded-key-pays-twice.md).
 
 **How it showed.** A checkout paid under the bare key `k ` got 410 `not_applied` when it was sent again, once the quoted `"k "` had been closed.
 

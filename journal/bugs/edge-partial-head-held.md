@@ -1,6 +1,6 @@
 # A partial head was held for 120 s, not 10
 
-**Found by** an independent tester, without a script.
+**Found by** a model-run outside test, without a script.
 
 **How it showed.** Part of an HTTP/2 frame, or part of an HTTP/1.1 head behind a whole request, kept its connection until the idle limit.
 

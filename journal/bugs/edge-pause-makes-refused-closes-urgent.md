@@ -1,6 +1,6 @@
 # After a gateway's pause, merely refused keys crowded out those in doubt
 
-**Found by** an independent tester, trying to break [a fix for closes after a crash](load-K24-slow-close.md), which caused it.
+**Found by** a model-run outside test, trying to break [a fix for closes after a crash](load-K24-slow-close.md), which caused it.
 
 **How it showed.** A gateway paused for 1.2 s in a store's stall, and plain callers closed every key that had failed. 18 to 60% of the keys in doubt closed after more than 15 s, where none had before.
 

@@ -1,6 +1,6 @@
 # Pipelined requests expired milliseconds after they were sent
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With 100 checkouts outstanding on one HTTP/1.1 connection, 42,862 of 45,906 got 504 `expired` less than 1 s into a 2 s deadline.
 

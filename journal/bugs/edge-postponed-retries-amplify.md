@@ -1,6 +1,6 @@
 # Retries after order_not_settled or history_lost counted as first attempts
 
-**Found by** an independent tester, who saw 1.84x once.
+**Found by** a model-run outside test, who saw 1.84x once.
 
 **How it showed.** In simulation, callers who came back each second through 4 s of such answers brought 5.0 times the organic calls.
 

@@ -1,6 +1,6 @@
 # Price waiters pass the bound where each pricing node has little traffic
 
-**Found by** an independent tester, trying to break [the pacing of those waiters](edge-price-waiters-pass-the-bound.md).
+**Found by** a model-run outside test, trying to break [the pacing of those waiters](edge-price-waiters-pass-the-bound.md).
 
 **How it showed.** Five pricing nodes shared 36 checkouts a second, and 500 waited for a price through a stall. The ledger got 1.39 and 1.47 times its organic calls, and 1.50 before the pacing.
 

@@ -1,6 +1,6 @@
 # Checkouts that wait for a price reach the ledger twice
 
-**Found by** an independent tester, trying to break the wait for another shard's prices (`PriceWait`), which caused the second bunch.
+**Found by** a model-run outside test, trying to break the wait for another shard's prices (`PriceWait`), which caused the second bunch.
 
 **How it showed.** A merchant's group stalled for 4 s just as 500 checkouts asked for a price that the pricing node had not read. The ledger got all 500 during the stall, to look for replays, and again within 0.3 s of its end: 1.5x, in 4 of 4 runs. Half then ended in a late 504. Steady traffic gave 1.05x.
 
@@ -14,7 +14,7 @@ waiters in light traffic do not expire. Quotes call nobody, and are not held.
 
 **Cost.** 200 of the script's 500 are served, where about half were, and the rest time out. While waiters leave, that pricing node refuses retries of their flow and shard.
 
-**Limit.** A pending queue lets 50 a second go when it has had no first attempt for 200 ms. So with only a few requests a second for each node and shard, a large batch can still pass the bound. An independent tester [showed that](edge-price-waiters-pass-the-bound-when-spread.md), and saw about 89 of 500 waiters with a deadline of 30 s end as `unknown`, where all had been served.
+**Limit.** A pending queue lets 50 a second go when it has had no first attempt for 200 ms. So with only a few requests a second for each node and shard, a large batch can still pass the bound. A model-run outside test [showed that](edge-price-waiters-pass-the-bound-when-spread.md), and saw about 89 of 500 waiters with a deadline of 30 s end as `unknown`, where all had been served.
 
 **What failed.**
 

@@ -1,6 +1,6 @@
 # Checkouts that wait for a price keep keys in doubt open
 
-**Found by** an independent tester, trying to break [the pacing of those waiters](edge-price-waiters-pass-the-bound.md). The code before it does the same.
+**Found by** a model-run outside test, trying to break [the pacing of those waiters](edge-price-waiters-pass-the-bound.md). The code before it does the same.
 
 **How it showed.** Beside 200 checkouts a second, 500 with a deadline of 30 s waited for a price through a 4 s stall. 17 or 18 of 20 keys in doubt closed after more than 15 s, some after over 28.
 

@@ -1,6 +1,6 @@
 # In light traffic, long deadlines no longer waited out a stall
 
-**Found by** an independent tester, trying to break [the fix for deserted gateways](record-K18-stopping-gateway-bursts.md).
+**Found by** a model-run outside test, trying to break [the fix for deserted gateways](record-K18-stopping-gateway-bursts.md).
 
 **How it showed.** At a gateway with little traffic, 40 of 40 checkouts with 30 s deadlines got 503 after 1 s of a 4 s stall. Release 0.4.0 served them all.
 

@@ -1,6 +1,6 @@
 # A hold in moderate traffic refused over a tenth of new requests
 
-**Found by** an independent tester, on release 0.4.0.
+**Found by** a model-run outside test, on release 0.4.0.
 
 **How it showed.** Two gateways each got 50 checkouts a second, at random. After a 4 s freeze of one, goodput stayed at 87% for 20 s.
 

@@ -1,6 +1,6 @@
 # A stopping gateway never told a pipelining caller
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A caller who kept 16 checkouts outstanding was served for 31 s after SIGTERM and then cut off, with one charged checkout unanswered.
 

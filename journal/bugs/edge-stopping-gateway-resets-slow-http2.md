@@ -1,6 +1,6 @@
 # A stopping gateway lost the answers of callers on slow links
 
-**Found by** an independent tester, also with stock `nghttp` on a link of 256 kbit/s.
+**Found by** a model-run outside test, also with stock `nghttp` on a link of 256 kbit/s.
 
 **How it showed.** After a SIGTERM, 3 of 3 HTTP/2 connections lost the answer to a checkout that was paid.
 

@@ -1,6 +1,6 @@
 # A stopping gateway lost the last answer of HTTP/2 over TLS
 
-**Found by** an independent tester, and by the test for [a half-close over TLS](api-tls-half-close-loses-answer.md). It came in with [`Linger`](edge-stopping-gateway-resets-slow-http2.md), after 0.4.0, whose test and script use clear text.
+**Found by** a model-run outside test, and by the test for [a half-close over TLS](api-tls-half-close-loses-answer.md). It came in with [`Linger`](edge-stopping-gateway-resets-slow-http2.md), after 0.4.0, whose test and script use clear text.
 
 **How it showed.** In three stops with SIGTERM, 19, 17 and 15 of 20 connections ended without their last answer, and most of those checkouts were paid.
 

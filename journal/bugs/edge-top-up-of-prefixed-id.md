@@ -1,6 +1,6 @@
 # Some valid shoppers could not be topped up
 
-**Found by** an independent tester, without a script.
+**Found by** a model-run outside test, without a script.
 
 **How it showed.** A shopper whose id starts with `shopper:`, `merchant:` or `operator:` can hold a token and pay, but a top-up for it got 400.
 

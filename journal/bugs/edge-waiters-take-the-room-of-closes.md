@@ -1,6 +1,6 @@
 # A waiting batch takes the room of closes
 
-**Found by** an independent tester, trying to break the gateways' account of room (`Headroom`), which caused it.
+**Found by** a model-run outside test, trying to break the gateways' account of room (`Headroom`), which caused it.
 
 **How it showed.** Beside ten checkouts a second, 250 waited out a stall, and 20 keys were in doubt. 11 to 17 of those were still open after 45 s, in 3 of 3 runs. Before the account they closed in 9 s.
 

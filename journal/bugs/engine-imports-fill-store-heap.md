@@ -1,6 +1,6 @@
 # Catalog uploads filled the store's heap
 
-**Found.** An independent tester uploaded 4,200 prices for one merchant after another. With a heap of 32 MiB, two replicas ran out of memory at 1.68 million.
+**Found.** A model-run outside test uploaded 4,200 prices for one merchant after another. With a heap of 32 MiB, two replicas ran out of memory at 1.68 million.
 
 **Cause.** `WriteBuffer.clear` kept each slot's array, so every slot held the memory of its largest burst. The index buffers also keep their arrays, but have one each, which a flush bounds.
 

@@ -10,4 +10,4 @@
 
 **Test.** `CertificateWatchTest`, on a clock of its own.
 
-**The rest of a chain.** The first fix read only the first certificate, and an independent tester started a gateway whose intermediate had expired. Any in the chain is now reported. Only the first stops a start, since clients may build another path than the rest gives.
+**The rest of a chain.** The first fix read only the first certificate, and a model-run outside test started a gateway whose intermediate had expired. Any in the chain is now reported. Only the first stops a start, since clients may build another path than the rest gives.

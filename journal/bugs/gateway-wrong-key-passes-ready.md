@@ -8,4 +8,4 @@
 
 **Tests.** `CertificateWatchTest`, with RSA, EC and Ed25519 keys, and `TlsTest.aUsersOwnCertificateIsServedButOnlyWithItsKey`.
 
-**What the first fix broke.** It read the files with Bouncy Castle, while Netty loads them. An independent tester's files with a byte order mark, or with DH parameters, had served and now stopped the gateway. The check uses Netty's own reader, so the two cannot differ (`CertificateWatchTest`).
+**What the first fix broke.** It read the files with Bouncy Castle, while Netty loads them. A model-run outside test's files with a byte order mark, or with DH parameters, had served and now stopped the gateway. The check uses Netty's own reader, so the two cannot differ (`CertificateWatchTest`).

@@ -1,6 +1,6 @@
 # A lost price that was read ahead of the feed stayed for good
 
-**Found by** an independent tester, as a lead from the code. It was reproduced with real state machines in one process, not with separate processes.
+**Found by** a model-run outside test, as a lead from the code. It was reproduced with real state machines in one process, not with separate processes.
 
 **How it showed.** A pricing node read a new price between two polls, and the shard then went back to before that change. The node went on selling at the lost price, which no other node knew.
 

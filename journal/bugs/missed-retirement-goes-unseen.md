@@ -1,6 +1,6 @@
 # A gateway host that missed a retirement went unseen
 
-**Found by** an independent tester, from the code. The test below reproduced it.
+**Found by** a model-run outside test, from the code. The test below reproduced it.
 
 **How it showed.** After `--retire` on one of two gateway hosts, the other still took the old key, and `status` said nothing.
 

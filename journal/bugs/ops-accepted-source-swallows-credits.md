@@ -1,6 +1,6 @@
 # After `accept-loss`, a growth's source swallowed confirmed credits
 
-**Found by** an independent tester, following the runbook.
+**Found by** a model-run outside test, following the runbook.
 
 **How it showed.** A group went back to a copy from before a growth, and its loss was accepted while the new group was down. Five top-ups of a shopper who had moved got 201.
 The shopper never got the 2,500, and the next `accept-loss` booked them as lost.

@@ -1,6 +1,6 @@
 # After `accept-loss`, a growth's source trusted a target that had gone back too
 
-**Found by** an independent tester, trying to break [the fix before it](ops-accepted-source-swallows-credits.md). The code before that fix has the fault too.
+**Found by** a model-run outside test, trying to break [the fix before it](ops-accepted-source-swallows-credits.md). The code before that fix has the fault too.
 
 **How it showed.** A growth's source and target went back to snapshots from before the move. The source's loss was accepted, and five top-ups of shoppers who had moved got 201. The target then got its newest data back.
 The shoppers never got the 2,500, and the next `accept-loss` booked them as lost. With the target's data put back first, all arrived.

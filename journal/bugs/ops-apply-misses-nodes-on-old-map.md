@@ -1,6 +1,6 @@
 # `apply` moved slots away from nodes that were stuck on an old map
 
-Found by an independent tester. One host could not resolve a new host's name, so its nodes kept the old map. `apply` moved half the slots to a group that they had never heard of, and exited 0.
+Found by a model-run outside test. One host could not resolve a new host's name, so its nodes kept the old map. `apply` moved half the slots to a group that they had never heard of, and exited 0.
 
 **Cause.** `apply` waited for new nodes only, and never asked which map the others used.
 

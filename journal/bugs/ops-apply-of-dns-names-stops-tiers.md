@@ -1,6 +1,6 @@
 # `apply` that gave a host its DNS name stopped that host's stateless nodes
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A host's address was changed to a name of the same address. `apply` exited 0 on every host. That host's gateway, pricing node and ledger then exited, and nobody started them.
 

@@ -1,6 +1,6 @@
 # A backup lacked the gateways' own certificate
 
-**Found by:** An independent tester.
+**Found by:** A model-run outside test.
 
 **How it showed:** With `gateway_certificate` set and the machine gone, every restore ended with "cannot read".
 

@@ -1,6 +1,6 @@
 # A backup overwrote the word of a retirement
 
-**Found by** an independent tester, trying to break [the fix for stale next keys](ops-restore-revives-stale-next-key.md), which had widened a short race to 3 s.
+**Found by** a model-run outside test, trying to break [the fix for stale next keys](ops-restore-revives-stale-next-key.md), which had widened a short race to 3 s.
 
 **How it showed.** A next key was waiting, one host was silent, and `--retire` ran while a backup was finishing. All commands exited 0. After a restore, the retired key paid.
 

@@ -1,6 +1,6 @@
 # After a boot, a restore brought a retired key back
 
-**Found by** an independent tester, trying to break a fix.
+**Found by** a model-run outside test, trying to break a fix.
 
 **How it showed.** Root took a backup. After a boot another user retired the key, and a restore used it without asking.
 

@@ -1,6 +1,6 @@
 # Two small faults before a first start
 
-**Found by** an independent tester, first as a lead and then with a script.
+**Found by** a model-run outside test, first as a lead and then with a script.
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Generations of a backup shared one lock
 
-**Found by:** An independent tester.
+**Found by:** A model-run outside test.
 
 **How it showed:** While a generation made with `cp -al` was restored, the next `backup` failed.
 

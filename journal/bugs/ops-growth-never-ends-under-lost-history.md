@@ -1,6 +1,6 @@
 # A growth never ended if a group had lost history
 
-Found by an independent tester. `apply` added a group beside one that had been rolled back, and then reported the same progress for ever.
+Found by a model-run outside test. `apply` added a group beside one that had been rolled back, and then reported the same progress for ever.
 
 **Cause.** Such a group rightly hands over no slots, but goes on sending empty shipments, which the command counted as progress.
 

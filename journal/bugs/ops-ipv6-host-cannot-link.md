@@ -1,6 +1,6 @@
 # An IPv6 host could not link with an IPv4 one
 
-**Found by** an independent tester: `apply` moved the ledger to `::1`, exited 0, and every checkout got 503 from then on.
+**Found by** a model-run outside test: `apply` moved the ledger to `::1`, exited 0, and every checkout got 503 from then on.
 
 **Cause.** A link leaves from its node's own address, and a socket that is bound to one family cannot reach the other.
 

@@ -1,6 +1,6 @@
 # One machine under two names held a group's majority
 
-**Found by** an independent tester: `init` took two store hosts with one address, and read `10.0.2` as 10.0.0.2.
+**Found by** a model-run outside test: `init` took two store hosts with one address, and read `10.0.2` as 10.0.0.2.
 
 **Cause.** The rule against two store hosts counted names, and the JDK accepts the short forms of an IPv4 address.
 

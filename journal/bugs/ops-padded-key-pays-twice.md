@@ -1,6 +1,6 @@
 # A key that 0.3.0 stored with a space could pay twice
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A checkout that 0.3.0 took over HTTP/2 with the key `order-1 ` was charged again when the same bytes came over HTTP/1.1. Its payer, following the advice of a 400, closed `order-1` and was told `not_applied`.
 

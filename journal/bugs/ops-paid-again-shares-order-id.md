@@ -1,6 +1,6 @@
 # A key that is paid again after `accept-loss` shares its order id
 
-**Found by** a reading of the code, and by two independent testers.
+**Found by** a reading of the code, and by two model-run outside tests.
 
 **How it showed.** A shopper's group lost checkouts whose credits the merchant's group had kept. After `accept-loss` the keys were paid again, and the merchant had two orders under each id.
 

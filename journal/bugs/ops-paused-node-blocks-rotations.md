@@ -1,6 +1,6 @@
 # A node that slept through a rotation blocked every later one
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A replica was paused during `rotate token` and `--retire`. Each later rotation then waited for it in vain.
 

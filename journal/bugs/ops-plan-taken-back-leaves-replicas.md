@@ -1,6 +1,6 @@
 # A replica whose plan was taken back keeps running
 
-**Found by** an independent tester, trying to break [the wait for arriving nodes](ops-rotate-skips-arriving-host.md).
+**Found by** a model-run outside test, trying to break [the wait for arriving nodes](ops-rotate-skips-arriving-host.md).
 
 **How it showed.** A new host launched a replica of a new group. The other hosts took the growth back, and `apply` exited 0. The replica still ran 30 s later. It holds no slot, and checkouts were served. The same `apply` on its own host ends it.
 

@@ -1,6 +1,6 @@
 # A growth's source and target that went back together left slots unserved
 
-**Found by** an independent tester, putting back copies from the middle of a growth.
+**Found by** a model-run outside test, putting back copies from the middle of a growth.
 
 **How it showed.** `accept-loss`, `apply` and `books` exited 0, but 8 of 20 paid keys got 429 or 504 from then on, and `up` never returned.
 

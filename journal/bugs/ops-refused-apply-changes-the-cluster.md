@@ -1,6 +1,6 @@
 # A refused `apply` had changed the cluster
 
-Found by an independent tester. With a mistyped `gateway_certificate`, `apply` exited 2. It had stopped a gateway and planned a store group.
+Found by a model-run outside test. With a mistyped `gateway_certificate`, `apply` exited 2. It had stopped a gateway and planned a store group.
 
 **Cause.** The certificates were first looked at after the plan was in the map.
 

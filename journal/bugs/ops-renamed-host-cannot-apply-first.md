@@ -1,6 +1,6 @@
 # A host that was given its DNS name could not run `apply` first
 
-**Found by** an independent tester, with [a worse bug](ops-apply-of-dns-names-stops-tiers.md).
+**Found by** a model-run outside test, with [a worse bug](ops-apply-of-dns-names-stops-tiers.md).
 
 **How it showed.** `apply` exited 2 with "Address already in use", and changed nothing.
 

@@ -1,6 +1,6 @@
 # A restored folder lost its certificate when it was renamed
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A restore used the backup's copy of a `gateway_certificate`. After `mv new prod`, `up` exited 2: it could not read `new/tls/own-gateway.pem`.
 

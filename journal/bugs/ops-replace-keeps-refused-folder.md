@@ -1,6 +1,6 @@
 # `replace` started the new holder on a folder that was refused
 
-Found by an independent tester. A replica had another's folder, and refused it. `replace`, which the runbook suggests, waited 3 minutes and failed.
+Found by a model-run outside test. A replica had another's folder, and refused it. `replace`, which the runbook suggests, waited 3 minutes and failed.
 
 **Cause.** The new holder uses the same `data_dir`, and the command took its refusal for something to wait for.
 

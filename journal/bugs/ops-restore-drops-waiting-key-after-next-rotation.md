@@ -1,6 +1,6 @@
 # A restore makes a new key although the backup holds one that was still accepted
 
-**Found by** an independent tester, as what [the fix for waiting keys](ops-restore-drops-next-key.md) leaves.
+**Found by** a model-run outside test, as what [the fix for waiting keys](ops-restore-drops-next-key.md) leaves.
 
 **How it showed.** K2 was waiting when a copy of the backup left. K2 came into use, K1 was retired, and a further rotation brought K3. The folder and its backup were lost. A restore of the copy made a new key and said so, and K2's tokens got 401.
 

@@ -1,6 +1,6 @@
 # `restore` refused the topology that `backup` had written
 
-**Found by** an independent tester, following the manual.
+**Found by** a model-run outside test, following the manual.
 
 **How it showed.** `replace store-1 --host b` took a replica of a one-host cluster to a second host. `backup` exited 0, and `restore` into a new folder exited 2: "two hosts take the store tier".
 

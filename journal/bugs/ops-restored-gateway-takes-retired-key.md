@@ -1,6 +1,6 @@
 # After a restore or an upgrade, a returning gateway took the retired key
 
-**Found by** an independent tester, trying to break [the fix for returning gateways](seats-returning-gateway-takes-retired-key.md).
+**Found by** a model-run outside test, trying to break [the fix for returning gateways](seats-returning-gateway-takes-retired-key.md).
 
 **How it showed.** A rotation began before a restore, or under 0.4.0, and was retired afterwards while a gateway's host was down. When that returned, a checkout signed with the retired key got 201 there.
 

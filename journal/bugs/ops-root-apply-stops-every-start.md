@@ -1,6 +1,6 @@
 # After an `apply` by root, no node of the service's user started again
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** `apply` exited 0 and the cluster served on. At the next start every node exited 2, for it could not read `applied-topology`.
 

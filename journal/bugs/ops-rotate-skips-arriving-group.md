@@ -1,6 +1,6 @@
 # A rotation skipped a store group that an unfinished `apply` was adding
 
-**Found by** an independent tester, from a lead in [the fix for arriving hosts](ops-rotate-skips-arriving-host.md).
+**Found by** a model-run outside test, from a lead in [the fix for arriving hosts](ops-rotate-skips-arriving-host.md).
 
 **How it showed.** The new group's hosts were frozen while the token key was rotated and retired, and the growth was then finished. A spare gateway whose host had missed the rotation started while the first group was silent. The new group confirmed its key, and the retired key paid.
 

@@ -1,6 +1,6 @@
 # A rotation skipped a host that an unfinished `apply` was adding
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** `apply` was killed on a new host once it had launched a gateway. On the first host, `rotate token` and `--retire` exited 0, and `status` named no key. The repeated `apply` put that gateway into service: it gave 201 to the retired key and 401 to the one in use. A rotation of the link key cut the new host off.
 

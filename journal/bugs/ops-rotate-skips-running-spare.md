@@ -1,6 +1,6 @@
 # A running spare gateway that misses a rotation keeps the retired key
 
-**Found by** an independent tester, from a limit of [the fix for arriving gateways](ops-plan-taken-back-keeps-retired-key.md).
+**Found by** a model-run outside test, from a limit of [the fix for arriving gateways](ops-plan-taken-back-keeps-retired-key.md).
 
 **How it showed.** A spare gateway served on a host with no other node, and was frozen during `rotate token` and `--retire`. Both exited 0. When it woke, the retired key paid there and the new one got 401. `status` did not name it.
 

@@ -1,6 +1,6 @@
 # A second restore borrowed the old folder's certificate
 
-**Found by** an independent tester, trying to break [the fix for renamed folders](ops-renamed-restore-loses-certificate.md).
+**Found by** a model-run outside test, trying to break [the fix for renamed folders](ops-renamed-restore-loses-certificate.md).
 
 **How it showed.** A cluster that ran on a restored `gateway_certificate` was restored again beside its folder. Once the old folder was moved away, `up` exited 2.
 

@@ -1,6 +1,6 @@
 # Gateways that were cut off while the pricing tier moved never learned the map
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** All gateways were cut off while `apply` gave the pricing tier to another host. A minute after the cut was mended they still refused everything.
 

@@ -1,6 +1,6 @@
 # A store host that a rotation had skipped kept the others from starting
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A rotation of the token key went on without a silent store host, as it may. After a power cut that host started first. `up` and `run` on the others exited 2, and advised putting the old key back.
 

@@ -1,6 +1,6 @@
 # `status` showed no change under way after a growth was interrupted
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** `apply` was killed at its first move of slots. The last group then held none for good, and `status` said nothing.
 

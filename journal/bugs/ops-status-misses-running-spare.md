@@ -1,6 +1,6 @@
 # `status` did not name a spare gateway that still took a retired key
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A spare gateway ran on a host that had missed `rotate token --retire`. It accepted the retired key, and `status` on the other host said nothing.
 

@@ -1,6 +1,6 @@
 # `up` launched nothing while the cluster's folder was on a full disk
 
-**Found by** an independent tester, trying to break [the fix for `start` and `run`](store-full-folder-launches-nothing.md).
+**Found by** a model-run outside test, trying to break [the fix for `start` and `run`](store-full-folder-launches-nothing.md).
 
 **How it showed.** With an unchanged topology, `up` exited 1 with "No space left on device".
 

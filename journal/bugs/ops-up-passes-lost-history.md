@@ -1,6 +1,6 @@
 # `up` said "Taking writes" beside a group that had lost history
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** On three hosts, `up` exited 1 only on that of the group's leader. The others exited 0, while every checkout got `history_lost`.
 

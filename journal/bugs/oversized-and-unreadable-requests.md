@@ -1,6 +1,6 @@
 # Three gaps in how bad requests are answered and described
 
-**Found by** independent testers, as leads that they had no time for.
+**Found by** model-run outside tests, as leads that they had no time for.
 
 | How it showed | Cause | Fix | Test, seen to fail before |
 |---|---|---|---|

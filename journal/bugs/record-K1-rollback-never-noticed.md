@@ -1,6 +1,6 @@
 # A rollback without a witness was never noticed
 
-**Found:** It was a listed limit. An independent tester showed it.
+**Found:** It was a listed limit. A model-run outside test showed it.
 
 **How it showed:** All three disks of a group went back over 20 checkouts within that group. `up` and `books` exited 0, and a key was paid again.
 

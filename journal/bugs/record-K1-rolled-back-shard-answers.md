@@ -1,6 +1,6 @@
 # A rolled-back group answered before its witness was heard
 
-**Found:** It was a listed limit. An independent tester showed it, with two old disks and the other group paused.
+**Found:** It was a listed limit. A model-run outside test showed it, with two old disks and the other group paused.
 
 **How it showed:** A paid key was `open`, and closed as `not_applied`. Another was paid twice.
 

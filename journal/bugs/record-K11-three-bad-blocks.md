@@ -1,6 +1,6 @@
 # One bad block in each replica stopped the shard
 
-**Found.** A known limit, which an independent tester reproduced: one flipped bit in each replica's journal, each at another place. No checkout was served again.
+**Found.** A known limit, which a model-run outside test reproduced: one flipped bit in each replica's journal, each at another place. No checkout was served again.
 
 **Cause.** A replica gave up its whole state for one bad frame, and would neither use it nor send it. We had ruled out repair by block because the table files differ. The journals do not.
 

@@ -1,6 +1,6 @@
 # A gateway that lost its callers sent all its waiters at once
 
-**Found by** the outside audit, and reproduced by an independent tester.
+**Found by** the outside audit, and reproduced by a model-run outside test.
 
 **How it showed.** A gateway that was stopped 2 s after a stall, with 1,600 requests waiting in it, brought 2.3 times the organic calls to the tiers behind it.
 

@@ -1,6 +1,6 @@
 # `replace` trusted a survivor's old disk
 
-**Found by:** The membership's design named it as a limit. An independent tester showed it on real processes.
+**Found by:** The membership's design named it as a limit. A model-run outside test showed it on real processes.
 
 **How it showed:** Two replicas acknowledged 20 checkouts while the third was down. One of the two was lost, and the other came back on an earlier copy.
 `replace` exited 0, and a paid key closed as `not_applied`.

@@ -1,6 +1,6 @@
 # Two sides of a cut each made their own map
 
-Found by an independent tester. A group was down to two voters, and their hosts were cut apart. `status` on each side advised `replace` of the other's replica. Both commands
+Found by a model-run outside test. A group was down to two voters, and their hosts were cut apart. `status` on each side advised `replace` of the other's replica. Both commands
 exited 0, both sides confirmed writes, and when the cut healed a checksum chose one map. The other side's 10 checkouts were gone.
 
 **Cause.** Any one node could take a change. [The first design](../cluster-map.md) held that the map need only converge, since a group's log says who its members are.

@@ -1,6 +1,6 @@
 # A folder copied before its first start founded every shard again
 
-**Found by** a review, and reproduced by an independent tester: a machine set up from an early image, without its volumes, served the old tokens from empty shards. Paid keys closed as `not_applied`.
+**Found by** a review, and reproduced by a model-run outside test: a machine set up from an early image, without its volumes, served the old tokens from empty shards. Paid keys closed as `not_applied`.
 
 **Cause.** `StoreSeats.prepare` let a replica begin whenever `seats/NAME` and its log were missing. Every early copy lacks them, and so does every folder that is handed to a new host as the manual says.
 

@@ -1,6 +1,6 @@
 # Two hosts with different token keys both ran under `run`
 
-**Found by** a review, and reproduced by an independent tester: half of the valid requests got 401, and a top-up signed with the foreign key was applied.
+**Found by** a review, and reproduced by a model-run outside test: half of the valid requests got 401, and a top-up signed with the foreign key was applied.
 
 **Cause.** Only the command compared token keys, once, with gateways that already ran. Hosts that boot together have nobody to ask.
 

@@ -1,6 +1,6 @@
 # A restore brought a retired token key back
 
-**Found:** It was a listed limit. An independent tester showed it.
+**Found:** It was a listed limit. A model-run outside test showed it.
 
 **How it showed:** After `backup`, `rotate token --retire` and a restore, the leaked key could issue money, and honest callers got 401.
 

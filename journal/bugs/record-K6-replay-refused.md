@@ -1,6 +1,6 @@
 # A replay was refused while its merchant's shard was down
 
-**Found by** the outside audit, and reproduced by an independent tester.
+**Found by** the outside audit, and reproduced by a model-run outside test.
 
 **How it showed.** With the merchant's shard down and the copy of its prices over 25 s old, replays of checkouts and cart additions got 503 `refused`, though their keys were on a healthy shard.
 

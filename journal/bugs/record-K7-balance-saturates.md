@@ -1,6 +1,6 @@
 # A balance stopped at 2^63 - 1
 
-**Found:** It was a listed limit. An independent tester reached it with 9.2 million top-ups.
+**Found:** It was a listed limit. A model-run outside test reached it with 9.2 million top-ups.
 
 **How it showed:** A further top-up was applied and debited, and the shopper got nothing.
 

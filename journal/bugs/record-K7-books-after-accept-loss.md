@@ -1,6 +1,6 @@
 # The books never balanced after `accept-loss`
 
-**Found:** It was a listed limit. An independent tester showed it.
+**Found:** It was a listed limit. A model-run outside test showed it.
 
 **How it showed:** A merchant kept 25,980 units whose charges were rolled back, and `books` exited 1 for good, so it could show no later fault.
 

@@ -1,6 +1,6 @@
 # A caller who hung up on a waiting write could not close its key for 30 s
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** In a 4 s ledger stall, shoppers sent a checkout with a long deadline, hung up after 0.3 s and closed its key. Their closes got 429 until the whole backlog had gone, 31 to 34 s after the stall. The promise is 15 s.
 

@@ -1,6 +1,6 @@
 # Retried closes at an idle gateway pass the bound
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** While one gateway carried 1,000 checkouts a second, a job at another closed 2,000 keys through a stall. The ledger got 2.3 to 2.4x; under 0.4.0, 2.6x.
 

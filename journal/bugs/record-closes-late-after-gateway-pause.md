@@ -1,6 +1,6 @@
 # After a gateway's pause, keys in doubt take 45 s to close
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** At 100 checkouts a second, a gateway was frozen for 8 s. Of 810 keys in doubt, 520 were closed over 15 s later.
 

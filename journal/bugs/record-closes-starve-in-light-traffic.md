@@ -1,6 +1,6 @@
 # In light traffic, keys in doubt took over a minute to close
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Beside 10 checkouts a second, 159 of 200 keys were not closed 15 s after a stall. 0.4.0 closed all in 1.1 s, because it counted each retried close as new.
 In simulation, 1,000 closes beside 30 to 60 checkouts a second also broke the bound, with 1.23 to 1.25.

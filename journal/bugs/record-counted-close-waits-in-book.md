@@ -1,6 +1,6 @@
 # A close that counted its attempts waited behind the backlog
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** After a 4 s stall of the store, all 64 keys in doubt were closed 15 to 21 s after it was back.
 

@@ -1,6 +1,6 @@
 # A dead shard's closes took the other shards' spare
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** While 200 callers kept trying to close keys on a frozen group, 62 of 107 checkouts that met another group's 2 s stall were never done. 0.4.0 lost none.
 

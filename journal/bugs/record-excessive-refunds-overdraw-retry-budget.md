@@ -1,6 +1,6 @@
 # Retries of excessive refunds overdraw the store's budget
 
-**Found by** an independent tester, trying to break [the fix for shared order ids](ops-paid-again-shares-order-id.md), which caused it.
+**Found by** a model-run outside test, trying to break [the fix for shared order ids](ops-paid-again-shares-order-id.md), which caused it.
 
 **How it showed.** 150 refunds of more than was paid met a 3 s pause of the store, beside 60 checkouts a second. Callers who came back when told got 429. In two runs of four, only 85 and 54 had their 409 after 45 s.
 Before the fix, and with amounts that were covered, all were answered within 25 s.

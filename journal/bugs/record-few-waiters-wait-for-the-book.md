@@ -1,6 +1,6 @@
 # A few waiters waited for the end of the book
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Two gateways shared 100 checkouts a second. Six with a long deadline were answered 25 s after a 4 s stall, while the whole spare went unused.
 

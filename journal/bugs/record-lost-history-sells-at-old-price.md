@@ -1,6 +1,6 @@
 # A group that had lost history gave out its old prices
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A merchant's group went back to before a change of price, and reported the loss. Shoppers of other groups were declined for good at the right price in 4 of 4 runs, and charged the old one in 2.
 

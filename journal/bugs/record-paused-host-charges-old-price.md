@@ -1,6 +1,6 @@
 # A paused machine with a pricing node and a ledger charged an old price
 
-**Found by** an independent tester. The [earlier fix](paused-vm-charges-old-price.md) had been tested with one paused process.
+**Found by** a model-run outside test. The [earlier fix](paused-vm-charges-old-price.md) had been tested with one paused process.
 
 **How it showed.** The clocks of a gateway, a pricing node and a ledger stood still together for 33 s. For up to 0.7 s afterwards, new checkouts were charged a price that had been replaced before the pause: 74 in one run.
 

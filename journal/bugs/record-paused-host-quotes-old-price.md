@@ -1,6 +1,6 @@
 # A paused machine quoted a replaced price
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** In the first 150 ms after a pause of 33 s, a few quotes had the old price: 1 of 441 requests in the last run. A checkout at that total gets 409.
 

@@ -1,6 +1,6 @@
 # `accept-loss` reopened slots from half a copy
 
-**Found by** an independent tester. [The fix for stranded slots](record-K8-rolled-back-target-strands-slots.md) had named it as a limit, and not run it.
+**Found by** a model-run outside test. [The fix for stranded slots](record-K8-rolled-back-target-strands-slots.md) had named it as a limit, and not run it.
 
 **How it showed.** Slots went from group 0 to 1 to 2. Group 1 went back to the middle of its import, and group 2 to before its own. After `accept-loss`, 8 of 40 merchants had no balance and no orders, though group 0 still had their accounts.
 

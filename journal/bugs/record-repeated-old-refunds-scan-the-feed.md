@@ -1,6 +1,6 @@
 # Repeated refunds of old orders wait for a reading of all the merchant's events
 
-**Found** by an independent tester, who tried to break [the search for an order's base](ops-paid-again-shares-order-id.md#rows-that-an-older-release-made). That search caused it: the code before it answered within 0.2 s.
+**Found** by a model-run outside test, who tried to break [the search for an order's base](ops-paid-again-shares-order-id.md#rows-that-an-older-release-made). That search caused it: the code before it answered within 0.2 s.
 
 **How it showed.** A cluster began under 0.3.0. Under 0.4.0, 60 orders were paid once and refunded whole. After the upgrade and 40,000 more events, the merchant sent the 60 refunds again under new keys, and obeyed the hints.
 34 had no final answer in 30 s. With 250,000 events, one such refund took 3 s, and ten took 40 s. No money was wrong. All times here are from a busy machine.

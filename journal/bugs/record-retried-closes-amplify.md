@@ -1,6 +1,6 @@
 # Retried closes passed the retry budget
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Shoppers who closed their refused keys through a 4 s ledger stall, and came back when told, brought 4.6 to 4.9 times the organic calls to pricing and the ledger.
 

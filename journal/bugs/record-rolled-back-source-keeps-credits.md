@@ -1,6 +1,6 @@
 # A source that went back to before its move kept the credits of accounts that it had given away
 
-**Found by** an independent tester, reading the comparison of histories.
+**Found by** a model-run outside test, reading the comparison of histories.
 
 **How it showed.** A group's three data folders went back to before a growth, with no caller's write since. If the new group's comparison reached it before it had sent its own, it served as if it still held the slots.
 Five checkouts to a merchant who had moved got 201, and the merchant never got the money.

@@ -1,6 +1,6 @@
 # A ledger that woke from a suspension charged a replaced price
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** A ledger's machine was suspended for 35 s under load, and the price was doubled meanwhile. On waking it charged 25 of 45 open checkouts at the old price, 33 s after their deadlines.
 

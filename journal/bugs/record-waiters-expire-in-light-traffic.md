@@ -1,6 +1,6 @@
 # In light traffic, a batch waited 30 s and was refused
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Beside 10 checkouts a second, 139 of 200 that waited for a 4 s stall got 504 after 30 s.
 

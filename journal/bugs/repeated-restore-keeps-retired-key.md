@@ -1,6 +1,6 @@
 # A repeated restore kept the retired key of its first try
 
-**Found by** an independent tester, from the code. The test below reproduced it.
+**Found by** a model-run outside test, from the code. The test below reproduced it.
 
 **How it showed.** A restore was interrupted, the key was retired, and the newer key was lost. The repeat said that the folder had a new key, but it had the retired one.
 

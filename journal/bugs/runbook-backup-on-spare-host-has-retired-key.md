@@ -1,6 +1,6 @@
 # A backup from a host that had missed a rotation held only the retired key
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a model-run outside test of the operator's tools.
 
 **How it showed.** `backup` on a spare's host exited 0. After the restore the retired key paid, and the current one got 401.
 

@@ -1,6 +1,6 @@
 # `backup` replaced the only copy of lost writes, once the log had grown past it
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a model-run outside test of the operator's tools.
 
 **How it showed.** A machine went back to a snapshot and served 60 checkouts. The next `backup` exited 0, and 20 paid keys that only the old backup had were gone from it.
 

@@ -1,6 +1,6 @@
 # No way on from a survivor that missed two changes of seat
 
-**Found by** an independent tester, following the runbook.
+**Found by** a model-run outside test, following the runbook.
 
 **How it showed.** `store-0` was away while `store-1` and then `store-2` were replaced. Both their disks were then lost. After "Go on from one replica of three", all three stayed `rejoining`,
 and `replace --accept-loss` of either seat said to finish with the other first.

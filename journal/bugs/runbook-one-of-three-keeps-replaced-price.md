@@ -1,6 +1,6 @@
 # After a shard lost writes, pricing nodes missed a later price for good
 
-**Found by:** An independent tester, who followed the runbook's way on from one replica of three.
+**Found by:** A model-run outside test, who followed the runbook's way on from one replica of three.
 
 **How it showed:** The survivor lacked one change of price. Another product's price was then changed, and acknowledged. 35 s later checkouts at its old price were still applied.
 

@@ -1,6 +1,6 @@
 # A power cut after a rotation left an empty key
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a model-run outside test of the operator's tools.
 
 **How it showed.** On XFS, `link.key` had 0 bytes on the two hosts that the new key had been copied to, and no node started there.
 

@@ -1,6 +1,6 @@
 # A restore on a host without replicas left a folder that began empty
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a model-run outside test of the operator's tools.
 
 **How it showed.** `restore` on a gateway's host read no data and said "Restored". Copies of that folder came up with balanced books, and all 20 paid keys were `open`.
 

@@ -1,6 +1,6 @@
 # A restore preferred the retired key of a folder that had gone back
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a model-run outside test of the operator's tools.
 
 **How it showed.** A machine came back from a snapshot taken before a rotation. A restore of the newest backup took the snapshot's key: the retired key paid, and the current one got 401.
 

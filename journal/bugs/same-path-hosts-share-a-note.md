@@ -1,6 +1,6 @@
 # Hosts with one folder path overwrote each other's word of a retirement
 
-**Found by** an independent tester, from the code. The test below reproduced it.
+**Found by** a model-run outside test, from the code. The test below reproduced it.
 
 **How it showed.** One host retired the key. Another, with the same path and the same backup folder, ran `rotate token` before it had retired. A restore then accepted the retired key.
 

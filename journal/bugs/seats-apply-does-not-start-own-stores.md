@@ -1,6 +1,6 @@
 # apply does not start its own machine's nodes if they hold most replicas
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** On a store host whose nodes were down, `apply` exited 2 and advised `--without` that very host.
 

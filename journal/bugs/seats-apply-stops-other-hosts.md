@@ -1,6 +1,6 @@
 # `apply` stopped live replicas, and called their data deletable
 
-Found by an independent tester. One folder played three loopback hosts, and one node was restarted with `run`. The next `apply` stopped two of three replicas, offered their folders for deletion, and exited 0.
+Found by a model-run outside test. One folder played three loopback hosts, and one node was restarted with `run`. The next `apply` stopped two of three replicas, offered their folders for deletion, and exited 0.
 
 **Cause.** `run` recorded the folder as its node's host. `apply` stopped every process that was not that host's, and offered every store folder that was not.
 

@@ -1,6 +1,6 @@
 # `backup` failed if the cluster's folder was full or read-only
 
-**Found by** two independent testers. Release 0.4.0 does not have it.
+**Found by** two model-run outside tests. Release 0.4.0 does not have it.
 
 **How it showed.** `backup` to another disk exited 1 with "No space left on device".
 

@@ -1,6 +1,6 @@
 # `apply` reported success for a plan that was taken back
 
-Found by an independent tester. One host's `apply` waited for a new node, and another host applied the old topology. The first said that the cluster had its topology, and exited 0.
+Found by a model-run outside test. One host's `apply` waited for a new node, and another host applied the old topology. The first said that the cluster had its topology, and exited 0.
 
 **Cause.** The plan was compared inside the loop only. A map whose arrivals were taken back ended the loop just as one whose arrivals had come.
 

@@ -1,6 +1,6 @@
 # A rotation in a copy of the folder retires the original's key in its backups
 
-**Found by** an independent tester, trying to break [a fix](store-second-restore-revives-key.md), which caused it. Release 0.4.0 does not have it.
+**Found by** a model-run outside test, trying to break [a fix](store-second-restore-revives-key.md), which caused it. Release 0.4.0 does not have it.
 
 **How it showed.** If the token key is rotated in a copy of a cluster's folder, restores of the original's backups refuse the real key, later backups too, and may take the copy's.
 

@@ -1,6 +1,6 @@
 # An edit of `base_port` on one stopped host made other hosts' nodes exit
 
-**Found by** an independent tester. The edit was accepted while the other hosts served. Taking it back made a newer map with other ports, which spread.
+**Found by** a model-run outside test. The edit was accepted while the other hosts served. Taking it back made a newer map with other ports, which spread.
 
 **Cause.** Beside running hosts only another *shape* was refused. And each change of `base_port` numbered all ports afresh, which after any `apply` is not how they were.
 

@@ -1,6 +1,6 @@
 # A stopped folder took the map of its running copy
 
-**Found by** an independent tester: after a growth was rehearsed on a copy, `status` on the original stored the copy's map, and half of the original's keys could no longer be read.
+**Found by** a model-run outside test: after a growth was rehearsed on a copy, `status` on the original stored the copy's map, and half of the original's keys could no longer be read.
 
 **Cause.** A folder with no running node asked its ports for a newer map. A copy has the same ports and link key, and the check for that came later or never.
 

@@ -1,6 +1,6 @@
 # An interrupted `replace` could not be repeated
 
-Found by an independent tester. `replace` was killed while a second replica was down. When that returned it waited for the old holder, `status` named no command, and `replace` refused because the replica was running.
+Found by a model-run outside test. `replace` was killed while a second replica was down. When that returned it waited for the old holder, `status` named no command, and `replace` refused because the replica was running.
 
 **Cause.** Replicas keep a declared loss in memory only. The commands went by the node's name, and took the new holder's answer for the old one's.
 

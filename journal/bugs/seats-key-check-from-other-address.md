@@ -1,6 +1,6 @@
 # A gateway on a machine with two addresses can refuse everything
 
-**Found by** an independent tester, trying to break [a fix](unconfirmed-token-key-serves.md), which caused it. Release 0.4.0 does not have it.
+**Found by** a model-run outside test, trying to break [a fix](unconfirmed-token-key-serves.md), which caused it. Release 0.4.0 does not have it.
 
 **How it showed.** A gateway refuses everything with 503 if a firewall admits only the topology's address of its machine, and that is not the machine's primary address.
 

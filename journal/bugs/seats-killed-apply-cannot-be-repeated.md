@@ -1,6 +1,6 @@
 # An apply that gives the store's host another address cannot be repeated
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** Killed at "Restarting store-0", the repeated command exited 2 with "no node answers on s", though two replicas ran there.
 

@@ -1,6 +1,6 @@
 # A command that was killed as it launched a node lost track of it
 
-**Found by** an independent tester, with SIGKILL between a launch and the writing of its pid file. The repeated `apply` stopped that node as a stray and exited 0, and `up` failed every time.
+**Found by** a model-run outside test, with SIGKILL between a launch and the writing of its pid file. The repeated `apply` stopped that node as a stray and exited 0, and `up` failed every time.
 
 **Cause.** The process became a node whether or not the command lived to record it.
 

@@ -1,6 +1,6 @@
 # No node could start once a lost machine's name stopped resolving
 
-**Found by** an independent tester. Every node that started, on any host, ended with `UnknownHostException`, so the machine could not be replaced either.
+**Found by** a model-run outside test. Every node that started, on any host, ended with `UnknownHostException`, so the machine could not be replaced either.
 
 **Cause.** A roster needed the address of every node in the map. A running node survived that error, but only by staying on its old map.
 

@@ -1,6 +1,6 @@
 # Naming a host moved its gateway to another port
 
-Found by an independent tester. A topology without `hosts` was given some, the first at the address in use. `apply` exited 0, and the gateway's old URL refused connections.
+Found by a model-run outside test. A topology without `hosts` was given some, the first at the address in use. `apply` exited 0, and the gateway's old URL refused connections.
 
 **Cause.** A host with a new name was another host, and a node that moves within one address needs other ports.
 

@@ -1,6 +1,6 @@
 # New commands failed against nodes of 0.4.0, with false reasons
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** Before the nodes had restarted, `backup` and `books` exited 1 with "Index: 1 Size: 1", and `apply` said that no node answers and named `--without`.
 

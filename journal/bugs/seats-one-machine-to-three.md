@@ -1,6 +1,6 @@
 # Spreading one machine over three gave up a replica too early
 
-Found by an independent tester. On the first machine, which had never needed `--host`, `apply` stopped a replica and tried to start it at another machine's address. The group fell to two copies.
+Found by a model-run outside test. On the first machine, which had never needed `--host`, `apply` stopped a replica and tried to start it at another machine's address. The group fell to two copies.
 
 **Cause.** A folder without a host's name took every host for its own, and a move within a folder is a restart.
 

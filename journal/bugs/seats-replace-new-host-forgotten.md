@@ -1,6 +1,6 @@
 # `replace --host` left the new host out of the map
 
-Found by an independent tester. After a replica was rebuilt on a new host, `up` was refused there, and an `apply` with nothing edited planned the replica back to the lost machine.
+Found by a model-run outside test. After a replica was rebuilt on a new host, `up` was refused there, and an `apply` with nothing edited planned the replica back to the lost machine.
 
 **Cause.** The command changed the replica's place, but not the map's list of hosts.
 

@@ -1,6 +1,6 @@
 # A gateway that was down during a retirement goes on taking the key
 
-**Found by** an independent tester, from the code, and then reproduced in 2 of 2 runs.
+**Found by** a model-run outside test, from the code, and then reproduced in 2 of 2 runs.
 
 **How it showed.** A gateway's host was down during `rotate token --retire`. When it returned, a checkout signed with the retired key got 201 there.
 

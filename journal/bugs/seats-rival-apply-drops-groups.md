@@ -1,6 +1,6 @@
 # An `apply` that was held up removed a store group
 
-Found by an independent tester. An `apply` that only raised a heap was paused while another added a group. It then removed that group, with half the accounts, and exited 0.
+Found by a model-run outside test. An `apply` that only raised a heap was paused while another added a group. It then removed that group, with half the accounts, and exited 0.
 
 **Cause.** Fewer groups were refused on the map that the command first read. After a lost race it planned again on the newer map, without that check.
 

@@ -1,6 +1,6 @@
 # A backup by root shut the cluster's own user out
 
-**Found by** an independent tester, trying to break [the notes on token keys](store-second-restore-revives-key.md), which caused it.
+**Found by** a model-run outside test, trying to break [the notes on token keys](store-second-restore-revives-key.md), which caused it.
 
 **How it showed.** After one `backup` by root, the user's `backup` and `rotate token` exited 1.
 

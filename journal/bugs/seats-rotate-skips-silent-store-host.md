@@ -1,6 +1,6 @@
 # A rotation passed a silent store host, and the gateway could not restart
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** `rotate token` exited 0 while the store's host was paused. The gateway's next start ended with "another token.key".
 

@@ -1,6 +1,6 @@
 # `run` refused a machine's second container
 
-**Found by** an independent tester: with a process namespace for each node, five of six were refused as "a copy of a running cluster".
+**Found by** a model-run outside test: with a process namespace for each node, five of six were refused as "a copy of a running cluster".
 
 **Cause.** A node that answered on the folder's ports, and whose process was not in /proc, was taken for another folder's.
 

@@ -1,6 +1,6 @@
 # A host that a rotation had skipped could keep a gateway from serving
 
-**Found by** an independent tester, trying to break [the fix that makes a gateway wait](unconfirmed-token-key-serves.md), which caused it.
+**Found by** a model-run outside test, trying to break [the fix that makes a gateway wait](unconfirmed-token-key-serves.md), which caused it.
 
 **How it showed.** One replica's host had missed a rotation, and another was down. The group served, but a restarted gateway answered 503 to everything.
 

@@ -1,6 +1,6 @@
 # A stopped cluster's replicas could all be moved at once
 
-**Found by** an independent tester, with no fault: other store hosts were put in a stopped cluster's topology, every `up` exited 0, and 20 paid keys were `open`.
+**Found by** a model-run outside test, with no fault: other store hosts were put in a stopped cluster's topology, every `up` exited 0, and 20 paid keys were `open`.
 
 **Cause.** The check for moves and for `opening_credit` asked whether *this machine* had a data folder. A new host, or one without the store tier, had none, and so checked nothing.
 The new hosts then had no record of having run their seats, which was taken as leave to begin empty.

@@ -1,6 +1,6 @@
 # A store host that was given a gateway after the upgrade served the retired token key
 
-**Found by** an independent tester, trying to break [the fix for the upgrade](seats-upgrade-ends-rotated-gateway.md), which caused it.
+**Found by** a model-run outside test, trying to break [the fix for the upgrade](seats-upgrade-ends-rotated-gateway.md), which caused it.
 
 **How it showed.** 0.4.0 had begun a rotation without the store's host, and it was retired after the upgrade. `apply` then gave that host a gateway, at which the retired key paid.
 

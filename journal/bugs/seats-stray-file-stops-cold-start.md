@@ -1,6 +1,6 @@
 # An unreadable file in the folder stopped every cold start
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** Root left a copy of a key in the folder of a service's user. After `down`, `up` exited 1 with "cannot sync".
 

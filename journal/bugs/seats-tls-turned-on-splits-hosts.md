@@ -1,6 +1,6 @@
 # Turning `tls` on gave each host its own certificate authority
 
-**Found by** an independent tester, who followed the manual: `down`, edit and `up` on three hosts. Every `up` exited 1.
+**Found by** a model-run outside test, who followed the manual: `down`, edit and `up` on three hosts. Every `up` exited 1.
 
 **Cause.** Any folder without an authority made a random one.
 

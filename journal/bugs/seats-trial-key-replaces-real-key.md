@@ -1,6 +1,6 @@
 # A rotation on a trial restore gives the real restore the trial's key
 
-**Found by** an independent tester, trying to break [a fix](store-second-restore-revives-key.md), which caused it. Release 0.4.0 does not have it.
+**Found by** a model-run outside test, trying to break [a fix](store-second-restore-revives-key.md), which caused it. Release 0.4.0 does not have it.
 
 **How it showed.** If the token key is rotated on a trial restore, the next restore of that backup takes the trial's key and refuses the real one. Put the real `token.key` into the folder before `up`.
 

@@ -7,7 +7,7 @@
 **Cause.** All that named a note's author was on the disk, or absent in a container.
 
 **Tried, and undone.** The author also had the boot's id, so that after a boot a clone and its original both only left a note, and a restore asked. That covered any clone that had booted.
-But it made every ordinary boot look like a copy of the folder. An independent tester then showed three wrong restores on one machine. The first is kept as a test:
+But it made every ordinary boot look like a copy of the folder. A model-run outside test then showed three wrong restores on one machine. The first is kept as a test:
 
 | After a boot | The restore |
 |---|---|

@@ -1,6 +1,6 @@
 # Two `replace` commands ended a shard
 
-Found by an independent tester. Two replicas of a group were replaced by two commands, in turn or at once. The shard never served again, with all three disks whole.
+Found by a model-run outside test. Two replicas of a group were replaced by two commands, in turn or at once. The shard never served again, with all three disks whole.
 
 **Cause.** The map forgets a replaced holder, and a group can do without one member only. The command compared only its own names, asked only that one other replica answered,
 and did so before it had the map that it would change.

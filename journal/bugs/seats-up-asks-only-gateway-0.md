@@ -1,6 +1,6 @@
 # `up` on a host without a gateway asked only `gateway-0`
 
-**Found by** an independent tester: with that gateway down, `up` on a store host failed after 3 minutes, though the cluster took writes.
+**Found by** a model-run outside test: with that gateway down, `up` on a store host failed after 3 minutes, though the cluster took writes.
 
 **Cause and fix.** `Readiness` took the first gateway of the map. It now asks them all, and is content with one that reaches every shard.
 

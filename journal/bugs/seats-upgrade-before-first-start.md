@@ -1,6 +1,6 @@
 # A folder that 0.4.0 made and never ran was said to have run
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** `up` exited 1, saying that the shard had run before and should be restored.
 

@@ -1,6 +1,6 @@
 # After an upgrade a gateway exited, if 0.4.0 had rotated its key
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** 0.4.0 rotated the token key on the only host with gateways. After the upgrade the gateway exited, and nothing served.
 

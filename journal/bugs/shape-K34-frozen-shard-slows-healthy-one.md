@@ -1,6 +1,6 @@
 # One frozen shard slowed checkouts within a healthy one
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With group 1 frozen for over 25 s, 47% of the checkouts between shoppers and merchants of group 0 took over 250 ms.
 

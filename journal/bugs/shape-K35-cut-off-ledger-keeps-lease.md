@@ -1,6 +1,6 @@
 # A ledger that is cut off from one shard keeps the outbox
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With one ledger cut off from the destination only, up to 154,000 credits waited, for up to 15 s, though two other ledgers could reach it.
 

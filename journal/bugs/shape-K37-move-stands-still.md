@@ -1,6 +1,6 @@
 # After a leader is killed late in a large move, apply gives up
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With 1.5 million prices in the moving slot, `apply` exited 1 after 75 s, with every node up. A second `apply` ended the move.
 

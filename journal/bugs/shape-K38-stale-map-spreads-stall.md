@@ -1,6 +1,6 @@
 # After apply is killed in a growth, one group's stall spreads
 
-**Found by** an independent tester.
+**Found by** a model-run outside test.
 
 **How it showed.** With the new group frozen, over 40% of the checkouts within the healthy group took over 250 ms.
 

@@ -1,6 +1,6 @@
 # `up` failed after an interrupted growth
 
-**Found by** an independent tester: after `apply` was killed, `down` and `up` waited 3 minutes for the store groups to compare their histories, and exited 1.
+**Found by** a model-run outside test: after `apply` was killed, `down` and `up` waited 3 minutes for the store groups to compare their histories, and exited 1.
 
 **Cause.** `up` waited for every leader on its machine, also that of a group which was only planned. Ledgers carry the comparison, and do not know such a group.
 

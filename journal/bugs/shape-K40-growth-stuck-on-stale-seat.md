@@ -1,6 +1,6 @@
 # After a growth was taken back, the next was stuck on an old record
 
-**Found by** an independent tester, who deleted the data folders of a growth that was taken back. The next growth waited 3 minutes, and said that the new shard had run before.
+**Found by** a model-run outside test, who deleted the data folders of a growth that was taken back. The next growth waited 3 minutes, and said that the new shard had run before.
 
 **Cause.** `seats/NAME` and the node's log outlived the plan, and either kept the next node of that name from beginning empty.
 

@@ -1,6 +1,6 @@
 # `books` and `backup` failed while groups were being listed
 
-**Found by:** An independent tester.
+**Found by:** A model-run outside test.
 
 **How it showed:** 3 of 190 calls during a growth ended with "the cluster has grown".
 

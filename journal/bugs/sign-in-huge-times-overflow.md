@@ -1,6 +1,6 @@
 # A huge `exp` or `nbf` changed its sign
 
-**How it showed.** An independent tester's signed token with `nbf` 1e300 was accepted, as was one with `exp` -9223372036854777. One with `exp` 1e300 had expired.
+**How it showed.** A model-run outside test's signed token with `nbf` 1e300 was accepted, as was one with `exp` -9223372036854777. One with `exp` 1e300 had expired.
 
 **Cause.** The claims set of Nimbus turns seconds into milliseconds, which overflows.
 

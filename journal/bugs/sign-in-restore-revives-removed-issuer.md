@@ -1,6 +1,6 @@
 # A restore trusted a removed issuer
 
-**How it showed.** An independent tester replaced an issuer on the hosts that had gateways, as the manual said, and took a backup on the store's host. The restored cluster accepted the removed issuer's tokens, as an operator's, and refused the new one's.
+**How it showed.** A model-run outside test replaced an issuer on the hosts that had gateways, as the manual said, and took a backup on the store's host. The restored cluster accepted the removed issuer's tokens, as an operator's, and refused the new one's.
 
 **Cause.** A backup keeps the topology of the host that takes it, and `issuers` is a setting of each host.
 

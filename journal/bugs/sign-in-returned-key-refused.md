@@ -1,6 +1,6 @@
 # A key that one fetch lacked got 401 for 30 s
 
-**How it showed.** An independent tester's provider left a key out of one answer, as a stale cache would. Its tokens got 401 until the next regular fetch, though the key was listed again.
+**How it showed.** A model-run outside test's provider left a key out of one answer, as a stale cache would. Its tokens got 401 until the next regular fetch, though the key was listed again.
 
 **Cause.** A withdrawn key counted as known, so its tokens asked for no fetch.
 

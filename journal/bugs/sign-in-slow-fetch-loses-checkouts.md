@@ -1,6 +1,6 @@
 # Checkouts that met a provider's new key were lost
 
-**How it showed.** An independent tester changed the key of all tokens, at 120 checkouts a second with deadlines of 21 s and callers who obey hints.
+**How it showed.** A model-run outside test changed the key of all tokens, at 120 checkouts a second with deadlines of 21 s and callers who obey hints.
 With a fetch of 4 s, 305 to 309 checkouts ended refused. With the provider down for 4 s, 257 did. A 4 s stall of the ledger lost none.
 
 **Cause.** Requests that had waited for a fetch reached the edge as fresh, all at once. And after a failed fetch none waited: each got a 503 that booked nothing, so its return met `retry_budget`.

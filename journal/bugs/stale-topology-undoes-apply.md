@@ -1,6 +1,6 @@
 # An edit of a left-out host's topology.yaml undid an earlier apply
 
-**Found by** an independent tester, as a lead from the code.
+**Found by** a model-run outside test, as a lead from the code.
 
 **How it showed.** A host that is left out of an `apply` keeps its old `topology.yaml`. Any later edit of it, even of `heap_mib`, made `apply` or `up` there ask for the whole old shape:
 added nodes were to go, and replicas to move back to a host that had left.

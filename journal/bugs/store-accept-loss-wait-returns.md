@@ -1,6 +1,6 @@
 # The wait that accept-loss ended returns at the next election
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** With one of two groups dead, the other was restarted and `accept-loss` let it serve. After its leader was killed, it refused checkouts and closes again.
 

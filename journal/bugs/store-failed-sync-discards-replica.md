@@ -1,6 +1,6 @@
 # One failed sync made a replica discard its log and state
 
-**Found.** An independent tester failed one `fdatasync` of RocksDB's MANIFEST on each of three replicas. Each ended 30 s later, and at its next start moved its state
+**Found.** A model-run outside test failed one `fdatasync` of RocksDB's MANIFEST on each of three replicas. Each ended 30 s later, and at its next start moved its state
 and its sound log to `damaged/`. No acknowledged checkout could be read.
 
 **Cause.** Three things together. The first is confirmed in the source of RocksDB 11.8.1.

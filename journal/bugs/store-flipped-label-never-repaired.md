@@ -1,6 +1,6 @@
 # A flipped bit in a replica's label is never repaired
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** With one bit flipped in `state/db/identity`, the folder was refused as another cluster's.
 

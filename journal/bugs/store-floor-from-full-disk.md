@@ -1,6 +1,6 @@
 # A full disk kept two healthy replicas from rejoining
 
-**Found by:** An independent tester, who filled three disks, and restarted two replicas with room.
+**Found by:** A model-run outside test, who filled three disks, and restarted two replicas with room.
 
 **How it showed:** No checkout in 60 s. Both stayed `rejoining`.
 

@@ -1,6 +1,6 @@
 # A missing MANIFEST ended every start
 
-**Found.** An independent tester flipped a bit in `CURRENT`, and removed the MANIFEST. The replica exited at each start.
+**Found.** A model-run outside test flipped a bit in `CURRENT`, and removed the MANIFEST. The replica exited at each start.
 
 **Cause.** RocksDB reports "path not found", and only its "corruption" counted as damage.
 

@@ -1,6 +1,6 @@
 # Putting the newest data back destroyed it
 
-**Found by** an independent tester. Release 0.4.0 has it too.
+**Found by** a model-run outside test. Release 0.4.0 has it too.
 
 **How it showed.** Two replicas crashed, and started on old disks beside a third that was behind. The group reported lost history, and the two got their newest disks back. The third then led, and cut ten paid checkouts from their logs.
 

@@ -1,6 +1,6 @@
 # Newest data that is put back is still overwritten if the watermarks went back too
 
-**Found by** an independent tester, trying to break [the fix](store-newest-data-put-back-is-overwritten.md).
+**Found by** a model-run outside test, trying to break [the fix](store-newest-data-put-back-is-overwritten.md).
 
 **How it showed.** Two hosts went back to old copies with their watermarks, beside a third replica that was behind. When their newest data was put back, the third cut ten paid keys from it. 3 of 3 runs.
 

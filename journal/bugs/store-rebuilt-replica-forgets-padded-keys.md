@@ -1,6 +1,6 @@
 # A replica that was rebuilt from the log forgot the padded keys of 0.3.0
 
-**Found by** an independent tester, trying to break [the fix for padded keys](ops-padded-key-pays-twice.md).
+**Found by** a model-run outside test, trying to break [the fix for padded keys](ops-padded-key-pays-twice.md).
 
 **How it showed.** After an upgrade one replica was emptied, and came to lead. A paid key then paid again without its space, and another was closed as `not_applied`.
 

@@ -1,6 +1,6 @@
 # A rolling restart beside a dead group stops a healthy one
 
-**Found by** an independent tester, trying to break the latest fixes.
+**Found by** a model-run outside test, trying to break the latest fixes.
 
 **How it showed.** With another group down, the replicas of a group were restarted one at a time. At a later election it answered 503, with all replicas ready.
 

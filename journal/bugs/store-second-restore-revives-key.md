@@ -1,6 +1,6 @@
 # A key retired on a restored cluster returned with the next restore
 
-**Found by** an independent tester, trying to break the latest fixes. Its kin were known from the code.
+**Found by** a model-run outside test, trying to break the latest fixes. Its kin were known from the code.
 
 **How it showed.** A backup was restored, the token key rotated and retired there, and the same backup restored again. The retired key issued money, and the current one got 401.
 The same happened with a backup of 0.4.0, with an old copy whose two folders were gone, and with a backup from a host that had missed the rotation.

@@ -1,6 +1,6 @@
 # A paused leader never served a snapshot again
 
-**Found.** An independent tester paused a leader for 17 s during a snapshot. The follower stayed `rejoining` for good.
+**Found.** A model-run outside test paused a leader for 17 s during a snapshot. The follower stayed `rejoining` for good.
 
 **Cause.** `SnapshotSource` started its thread only if the request fitted into the queue. Two requests that came while the last thread was ending filled it.
 

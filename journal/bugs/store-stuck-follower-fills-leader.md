@@ -1,6 +1,6 @@
 # A follower that could not write filled the leader's disk
 
-**Found by:** An independent tester, who filled or stalled one follower's disk under bulky writes.
+**Found by:** A model-run outside test, who filled or stalled one follower's disk under bulky writes.
 
 **How it showed:** The leader kept 517 MiB of log on a disk of 560, and the shard stopped for good.
 

@@ -1,6 +1,6 @@
 # One unreadable block crashed a replica at every start
 
-**Found.** An independent tester flipped a bit under a log on btrfs, which answers with EIO. The JVM died of SIGBUS in the scrub, and then at each start.
+**Found.** A model-run outside test flipped a bit under a log on btrfs, which answers with EIO. The JVM died of SIGBUS in the scrub, and then at each start.
 
 **Cause.** Segments were read through a mapping. Elsewhere EIO was not counted as damage, and ended the process.
 

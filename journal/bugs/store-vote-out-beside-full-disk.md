@@ -1,6 +1,6 @@
 # A vote-out beside a full disk
 
-**Found by:** An independent tester, who killed one follower and filled the other's disk.
+**Found by:** A model-run outside test, who killed one follower and filled the other's disk.
 
 **How it showed:** The first came back after 35 s, and the two healthy replicas served nothing.
 

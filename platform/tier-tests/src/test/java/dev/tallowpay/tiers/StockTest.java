@@ -150,6 +150,22 @@ class StockTest extends Shop {
         place(both);
     }
 
+    /** Expected to fail: see journal/bugs/market-penniless-shopper-blocks-product.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aCheckoutWhoseDeadlineEndsBeforeItPaysStillKeepsItsUnitsForSeconds() {
+        int reserves = world.served(Command.KindCase.RESERVE);
+        world.shardOf(shopper).freeze();
+        world.send(0, buy("hurried", 3), Duration.ofMillis(50), _ -> {});
+        world.time.runUntil(() -> world.served(Command.KindCase.RESERVE) > reserves);
+        world.time.pass(Duration.ofMillis(100));
+        world.shardOf(shopper).thaw();
+
+        assertThat(world.ask(buyAsNeighbour("k", 1)).hasReceipt())
+                .as("this known issue seems cured")
+                .isFalse();
+    }
+
     @Test
     void aBuyerWhoComesDuringAReplayGetsItsUnit() {
         beginAReplayThatStalls();

@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +59,20 @@ class QuotasTest {
         long wait = quotas.take(CALLER, now);
         assertThat(wait).isEqualTo(1_000 * MILLI);
         assertThat(quotas.take(CALLER, now + wait)).isZero();
+    }
+
+    /** Expected to fail: see journal/bugs/limit-bursts-at-each-gateway.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void afterARestEachGatewayStillGrantsAWholeBurst() {
+        List<Quotas> fleet = Stream.generate(Quotas::new).limit(8).toList();
+        fleet.forEach(quotas -> quotas.use(Map.of(CALLER, 4)));
+
+        long admitted = IntStream.range(0, 64)
+                .filter(request -> fleet.get(request % 8).take(CALLER, 0) == 0)
+                .count();
+
+        assertThat(admitted).as("this known issue seems cured").isGreaterThan(12);
     }
 
     private record Outcome(int[] admitted, int refused) {}

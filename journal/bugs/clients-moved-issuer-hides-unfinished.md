@@ -10,6 +10,6 @@
 
 **Test.** `writes.test.ts`: a move, a move back, overlapping audiences, and a stranger with the same `sub`.
 
-**Cost.** Up to two calls for such a write, once. One that cannot be proved ours and has not paid is given up, and not offered for resending.
+**Cost.** Up to four calls for such a write, once. One that cannot be proved ours and has not paid is given up, and not offered for resending.
 
 **What failed.** Listing every write of that `sub` would show a stranger's, and could pay it from the wrong account. Storing the account's id needs a call before each first write, which fails in the very stall that leaves the doubt.

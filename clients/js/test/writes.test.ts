@@ -136,6 +136,19 @@ const MOVED = providersToken("https://new.example/", ["shop", "x"], "auth0|abc")
 const OTHER_AUDIENCES = providersToken("https://login.example/", ["shop", "y"], "auth0|abc");
 const OLD_ID = "oidc-25e2e0e06c3def245e855ce03f10cbb6";
 
+/** An account whose keys close in this state, and that gives this answer to a write. */
+function accountWith(id: string, state: string, answer: Reply): Server {
+  return ({ url: { pathname }, headers }) => {
+    if (pathname === "/v1/account") {
+      return { status: 200, body: { id } };
+    }
+    if (pathname.endsWith("/close")) {
+      return closedAs(state);
+    }
+    return headers["Idempotency-Key"] === undefined && answer.status !== 403 ? problem(400, "missing_key") : answer;
+  };
+}
+
 for (const [name, before, after, id, state, listed] of [
   ["its provider has moved", OLD, MOVED, OLD_ID, "never asked", 1],
   ["its provider has moved back, and it has paid", MOVED, OLD, OLD_ID, "applied", 1],
@@ -148,9 +161,7 @@ for (const [name, before, after, id, state, listed] of [
       Uint8Array.from(createHash("sha256").update(data).digest()).buffer;
     context.mock.method(crypto.subtle, "digest", digest);
     const storage = new MemoryStorage();
-    const cluster: Server = ({ url: { pathname } }) =>
-      pathname === "/v1/account" ? { status: 200, body: { id } } : pathname.endsWith("/close") ? closedAs(state) : PAID;
-    const world = new World(inTurn(silence, problem(503, "overloaded"), cluster));
+    const world = new World(inTurn(silence, problem(503, "overloaded"), accountWith(id, state, PAID)));
     await world.run(world.client({ storage, token: before }).checkout(BASKET).send());
     const load = (token: string) => world.run(world.client({ storage, token }).unfinished());
 
@@ -163,5 +174,22 @@ for (const [name, before, after, id, state, listed] of [
       assert.equal(gist(await world.run<Result<unknown>>(write.send())), "applied");
     }
     assert.equal((await load(before)).length, 1 - listed);
+  });
+}
+
+for (const [name, answer, closes] of [
+  ["has another role, or only reads", problem(403, "forbidden"), 0],
+  ["has used the same key for another request", problem(422, "key_reused"), 1],
+] as const) {
+  test(`a stored write is left to its owner if an account with the same \`sub\` ${name}`, async () => {
+    const storage = new MemoryStorage();
+    const world = new World(inTurn(silence, accountWith(OLD_ID, "applied", answer)));
+    await world.run(world.client({ storage, token: OLD }).checkout(BASKET).withKey("1").send());
+
+    assert.deepEqual(await world.run(world.client({ storage, token: OTHER_AUDIENCES }).unfinished()), []);
+    assert.equal(world.sent.filter(({ url }) => url.pathname.endsWith("/close")).length, closes);
+    const asked = world.sent.length;
+    const found = await world.run(world.client({ storage, token: OLD }).unfinished());
+    assert.deepEqual([found.length, world.sent.length], [1, asked]);
   });
 }

@@ -102,7 +102,7 @@ function sayHowItWent(purchases) {
 }
 
 function act(message, action) {
-  return busy(message, () => action().finally(refresh));
+  return busy(message, action, refresh);
 }
 
 async function signIn() {

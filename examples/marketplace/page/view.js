@@ -16,10 +16,12 @@ export function button(label, onclick) {
   return Object.assign(document.createElement("button"), { type: "button", textContent: label, onclick });
 }
 
-/** Keeps the controls off while the action runs, and then shows what it has to say, or its error. */
-export async function busy(message, action) {
+/** Keeps the controls off while the actions run in turn, and then shows what each has to say, or its error. */
+export async function busy(message, ...actions) {
   element("controls").disabled = true;
   element("status").textContent = message;
-  element("status").textContent = (await action().catch((error) => error.problem?.detail ?? error.message)) ?? "";
+  const texts = new Set();
+  for (const action of actions) texts.add(await action().catch((error) => error.problem?.detail ?? error.message));
+  element("status").textContent = [...texts].filter(Boolean).join(" ");
   element("controls").disabled = false;
 }

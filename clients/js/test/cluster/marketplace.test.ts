@@ -142,6 +142,18 @@ describe("examples/marketplace, in Chromium", { timeout: 600_000 }, () => {
     assert.equal(await status(), "");
   });
 
+  test("a page that cannot be brought up to date still says how the payment went", async () => {
+    await add("Assam");
+    await press("Review");
+    await page.getByLabel("Card").fill("4000 0000 0000 0002");
+    const refusal = { status: 401, json: { code: "invalid_token", detail: "Signed out." } };
+    await page.route("**/v1/cart", (route) => route.fulfill(refusal), { times: 1 });
+    await press("Pay");
+    await page.locator("#controls:enabled").waitFor();
+
+    assert.equal(await status(), "teahouse: The card was declined. Nothing was charged. Signed out.");
+  });
+
   test("signing out revokes the token", async () => {
     const token = await page.evaluate(() => sessionStorage.getItem("token"));
     await press("Sign out");

@@ -92,7 +92,14 @@ public record Recall(History history) {
     }
 
     public Recalled key(Party owner, Text key) {
-        return history.key(owner, Names.text(Names.spell(RequestChecks.checkText(key))));
+        Recalled found = history.key(owner, Names.text(Names.spell(RequestChecks.checkText(key))));
+        // An entry that was restored after a loss has both a key and a time in transit, and no command may have the
+        // second.
+        return found.getEntry().getTransitMs() == 0
+                ? found
+                : found.toBuilder()
+                        .setEntry(found.getEntry().toBuilder().clearTransitMs())
+                        .build();
     }
 
     public static OrderId orderOf(RestoreHold hold) {

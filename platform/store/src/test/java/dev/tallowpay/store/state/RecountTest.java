@@ -27,6 +27,7 @@ import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.cut.SalesCount;
+import dev.tallowpay.store.format.KnownCommands;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -392,6 +393,9 @@ class RecountTest {
         passTenMinutes();
         merchants.settleWith(shoppers);
 
+        assertThat(KnownCommands.OF_THIS_BUILD.unknownIn(merchants.prepare(funding), KnownCommands.NEWEST_FORMAT))
+                .as("what a leader logs for the replay, at which every replica would end")
+                .isEmpty();
         assertThat(merchants.ask(funding).getDecision()).matches(replay -> replay.getReplayed() && replay.hasApplied());
         assertThat(List.of(stateOf(order, merchants, MERCHANT), stateOf(order, shoppers, SHOPPER)))
                 .containsOnly(OrderStatus.State.PAID);

@@ -15,6 +15,18 @@ A write carries a `Warrant`: its token's `iat`, and for an offer the version of 
 All of a shard's lists are in its heap, at most 8.8 MiB, so the check reads no disk. A token that is newer than its slot's latest revocation costs one comparison.
 A gateway can hear of format 8 a moment before a group's log has it. The leader then leaves the warrant out, or every write would be refused for that moment.
 
+### Cost
+
+Nanoseconds of one thread's CPU for a checkout and its credit, with the traffic of `CheckoutCostTest`. The three kinds took turns, 120,000 of each, on a busy machine.
+
+| Warrant | Search, no revocations | Apply | Search, with 100,000 subjects revoked in ten shards | Apply |
+|---|--:|--:|--:|--:|
+| None | 1,188 | 1,138 | 1,377 | 1,219 |
+| A token that is newer than the revocations | 1,231 | 1,139 | 1,420 | 1,435 |
+| An older one | 1,243 | 1,474 | 1,427 | 1,760 |
+
+Without revocations the last two rows run the same code, so the noise in applying is about 300. That makes it 50 on the leader, and at most about 500 on each replica for an old token, against a checkout's 55,000 in all tiers. No whole cluster was timed.
+
 ## Offers of a revoked operator
 
 No checkout may wait for the operator's shard, so each shopper's shard must know.

@@ -10,6 +10,7 @@
 | **Log the clock beside the time** | One number, which is 0 and takes no byte unless the time is ahead. |
 
 - Offers and revocations go by that clock. A gateway hears each shard's with the revocations, and dates an offer by its shopper's. So the two ends of an offer are one clock's.
+- **Wrong guess:** that the same would do for tokens. A token's date meets an outside clock, and a model-run check showed one slow shard answering 201 to revocations that ended nothing. So a revocation is dated by the median of all shards, with the gateway to break a tie, unless the gateway and the operator's own token both show that to be behind. A token is ahead only if the gateway and its shard agree.
 - An unfunded order expires as a hold does, by its merchant's time. Its end is moved by as much as the shopper's shard is ahead.
 - A replica takes a step only after 10.5 s. So a short one ends no hold and misdates nothing, and a true one is in force within 15 s. A steady clock that leaps while the wall clock goes on is no step.
 - The group's clock is what a majority of all voters have reached. The median of those that had been heard let two wrong clocks of five win at a start.

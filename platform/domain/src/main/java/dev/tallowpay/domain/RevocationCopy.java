@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,12 @@ public final class RevocationCopy {
     /** For each slot that is known, an instant by which its shard had no revocation that is missing here. */
     private final AtomicLongArray wholeAt = new AtomicLongArray(Placement.SLOTS);
 
-    private final ShardClocks clocks = new ShardClocks();
+    private final ShardClocks clocks;
+
+    /** An operator's revocation is answered only once every shard has it. So any one can speak for all operators. */
+    private volatile RevocationList operators = RevocationList.getDefaultInstance();
+
+    private volatile long operatorsWholeAt;
 
     private volatile Slots unknown = Slots.NONE;
     private volatile boolean storeChecks;
@@ -73,6 +79,15 @@ public final class RevocationCopy {
 
     /** No list has a later time. */
     private volatile long latestS;
+
+    public RevocationCopy() {
+        this(System::currentTimeMillis);
+    }
+
+    /** With this machine's wall clock, in Unix milliseconds. */
+    public RevocationCopy(LongSupplier wallClock) {
+        clocks = new ShardClocks(wallClock);
+    }
 
     /** False until a gateway that has just started has had all that the subject's shard has. */
     public boolean knows(String subject) {
@@ -95,6 +110,13 @@ public final class RevocationCopy {
         if (issuedAtS >= latestS) {
             return false;
         }
+        if (Party.of(subject) == Party.OPERATOR
+                && issuedAtS < RevocationLists.latestS(operators)
+                && issuedAtS
+                        < RevocationLists.revokedBeforeS(
+                                operators, RevocationLists.NONE_SPILLED, Party.OPERATOR.id(subject))) {
+            return true;
+        }
         RevocationList list = lists.get(Placement.slotOf(subject));
         return list != null
                 && issuedAtS < RevocationLists.latestS(list)
@@ -107,7 +129,7 @@ public final class RevocationCopy {
             return true;
         }
         int slot = Placement.slotOf(subject);
-        if (!isFresh(slot, atMostAgo, now)) {
+        if (!isFresh(slot, atMostAgo, now) && !isOperatorUnlisted(subject, issuedAtS, atMostAgo, now)) {
             return false;
         }
         RevocationList list = lists.get(slot);
@@ -118,6 +140,13 @@ public final class RevocationCopy {
             return list.getSpilledBeforeS() == 0 && standing(list, subject, issuedAtS) == Token.Standing.GOOD;
         }
         return issuedAtS >= list.getSpilledBeforeS();
+    }
+
+    private boolean isOperatorUnlisted(String subject, long issuedAtS, Duration atMostAgo, long now) {
+        return Party.of(subject) == Party.OPERATOR
+                && knows(subject)
+                && now - operatorsWholeAt <= atMostAgo.toNanos()
+                && issuedAtS >= operators.getSpilledBeforeS();
     }
 
     /** A wait that is to be ended, on the node's loop, if its token is revoked or withdrawn meanwhile. */
@@ -160,11 +189,15 @@ public final class RevocationCopy {
     /** Pricing nodes of earlier releases did not say how old their word was. */
     void relyOnTheStore(long now) {
         IntStream.range(0, Placement.SLOTS).forEach(slot -> wholeAt.set(slot, now - FRESH.toNanos()));
+        operatorsWholeAt = now - FRESH.toNanos();
         storeChecks = true;
     }
 
     void confirm(Slots slots, long asOf) {
         slots.stream().forEach(slot -> wholeAt.set(slot, asOf));
+        if (!slots.isEmpty() && asOf - operatorsWholeAt > 0) {
+            operatorsWholeAt = asOf;
+        }
         if (!isWhole()) {
             unknown = unknown.minus(slots);
         }
@@ -177,6 +210,14 @@ public final class RevocationCopy {
             lists.set(slot, known == null ? list : RevocationLists.merge(known, list, RevocationLists.MOST_SUBJECTS));
             latestS = Math.max(latestS, RevocationLists.latestS(list));
         });
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+    void addOperators(RevocationList listed) {
+        if (!listed.equals(operators)) {
+            operators = RevocationLists.merge(operators, listed, RevocationLists.MOST_OPERATORS);
+            latestS = Math.max(latestS, RevocationLists.latestS(listed));
+        }
     }
 
     private static Token.Standing standing(RevocationList list, String subject, long issuedAtS) {

@@ -12,7 +12,9 @@ import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Revocations;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -139,6 +141,7 @@ public final class RevocationFollower {
 
     private void take(RevocationHeads heads, long askedAt) {
         long now = node.loop().nanos();
+        List<Long> clocksMs = new ArrayList<>();
         lacksSlots = false;
         for (Head head : heads.getHeadsList()) {
             Cursor cursor = cursors.computeIfAbsent(head.getShard(), _ -> new Cursor());
@@ -146,6 +149,7 @@ public final class RevocationFollower {
             lacksSlots |= cursor.open == null;
             if (head.getClockMs() != 0 && now - askedAt < LONGEST_CLOCK_TRIP.toNanos()) {
                 copy.clocks().hear(open, head.getClockMs(), now);
+                clocksMs.add(head.getClockMs());
             }
             // An earlier format leaves no other way to tell a shard's callers of its doubt.
             Slots covered = head.getDoubted() && copy.storeChecks() ? Slots.NONE : open;
@@ -156,6 +160,7 @@ public final class RevocationFollower {
                 read(head.getShard(), cursor, caughtUp);
             }
         }
+        copy.clocks().agreeOn(clocksMs, now);
         if (heads.getHeadsCount() > 0) {
             copy.noteHeard();
         }
@@ -186,6 +191,7 @@ public final class RevocationFollower {
             }
             Revocations page = answer.as(Revocations.parser());
             copy.add(page.getListsMap());
+            copy.addOperators(page.getOperators());
             // A shard that has gone back may number its next changes below the cursor.
             cursor.through = page.getLatest() < cursor.through ? 0 : page.getThrough();
             if (cursor.through == page.getLatest()) {

@@ -1,33 +1,85 @@
 package dev.tallowpay.domain;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.RevocationLists;
 import dev.tallowpay.store.api.Slots;
-import java.util.concurrent.TimeUnit;
+import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
- * What each slot's shard takes the time to be. A gateway dates by the clock that will judge the date, so its own may say
- * anything. Any thread may ask; only the {@link RevocationFollower} tells it.
+ * What the shards take the time to be. A gateway dates an offer by the clock that will judge it. A token's date meets its issuer's
+ * clock, so there no one shard or gateway decides. Any thread may ask; only the {@link RevocationFollower} tells it.
  */
 public final class ShardClocks {
     private static final long UNHEARD = 0;
 
+    /** What is known of a shard's clock is behind by less. */
+    private static final long LAG_S = 5;
+
+    private final LongSupplier own;
+
     /** Each is a shard's clock less the steady one. */
     private final AtomicLongArray offsets = new AtomicLongArray(Placement.SLOTS);
 
-    /** For the slots of a shard that has not been heard. */
-    private volatile long anyOffset = UNHEARD;
+    /** Likewise of their median. */
+    private volatile long agreedOffset = UNHEARD;
 
-    /** In Unix milliseconds. It is this machine's until some shard has been heard. */
+    ShardClocks(LongSupplier own) {
+        this.own = own;
+    }
+
+    /** In Unix milliseconds, like all that follow. It is this machine's until some shard has been heard. */
     public long millis(int slot, long nowNanos) {
-        long own = offsets.get(slot);
-        long offset = own == UNHEARD ? anyOffset : own;
-        return offset == UNHEARD ? System.currentTimeMillis() : TimeUnit.NANOSECONDS.toMillis(nowNanos) + offset;
+        long heard = offsets.get(slot);
+        long offset = heard == UNHEARD ? agreedOffset : heard;
+        return offset == UNHEARD ? own.getAsLong() : NANOSECONDS.toMillis(nowNanos) + offset;
+    }
+
+    /** Whether a token is dated ahead of this machine's clock, and of most shards'. */
+    public boolean isAhead(long issuedS, long nowNanos) {
+        return RevocationLists.isAhead(issuedS, agreedMillis(nowNanos))
+                && RevocationLists.isAhead(issuedS, own.getAsLong());
+    }
+
+    /** A token that is in use has been issued, whatever it says. */
+    public long issuedNoLaterThanS(long issuedS, long nowNanos) {
+        long nowS = Math.max(agreedMillis(nowNanos), own.getAsLong()) / 1_000;
+        return issuedS > nowS + LAG_S ? nowS : issuedS;
+    }
+
+    /**
+     * By which to date a revocation, or 0 if no shard has been heard. It is this machine's time if that and the operator's token
+     * both show the shards to be behind.
+     */
+    public long revokingMillis(long operatorsIssuedS, long nowNanos) {
+        long agreed = agreedMillis(nowNanos);
+        long here = own.getAsLong();
+        boolean behind = operatorsIssuedS > agreed / 1_000 + LAG_S && operatorsIssuedS <= here / 1_000 + LAG_S;
+        return agreed != 0 && behind ? here : agreed;
+    }
+
+    private long agreedMillis(long nowNanos) {
+        long offset = agreedOffset;
+        return offset == UNHEARD ? 0 : NANOSECONDS.toMillis(nowNanos) + offset;
     }
 
     void hear(Slots slots, long clockMs, long nowNanos) {
-        long offset = clockMs - TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        long offset = clockMs - NANOSECONDS.toMillis(nowNanos);
         slots.stream().forEach(slot -> offsets.set(slot, offset));
-        anyOffset = offset;
+    }
+
+    /** Takes the median of these shards' clocks. This machine's breaks a tie. */
+    void agreeOn(Collection<Long> clocksMs, long nowNanos) {
+        if (!clocksMs.isEmpty()) {
+            LongStream tieBreaker = clocksMs.size() % 2 == 0 ? LongStream.of(own.getAsLong()) : LongStream.empty();
+            long[] all = LongStream.concat(clocksMs.stream().mapToLong(Long::longValue), tieBreaker)
+                    .sorted()
+                    .toArray();
+            agreedOffset = all[all.length / 2] - NANOSECONDS.toMillis(nowNanos);
+        }
     }
 }

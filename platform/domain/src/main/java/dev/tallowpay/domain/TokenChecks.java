@@ -197,7 +197,11 @@ public final class TokenChecks {
         while (!line.waiting.isEmpty() && batch.size() < MOST_TOGETHER) {
             Question question = line.waiting.remove();
             batch.add(question);
-            query.addTokensBuilder().setSubject(Party.inStore(question.subject)).setIssuedS((int) question.issuedAtS);
+            query.addTokensBuilder()
+                    .setSubject(Party.inStore(question.subject))
+                    .setIssuedS((int) question.issuedAtS)
+                    .setAhead(copy.clocks()
+                            .isAhead(question.issuedAtS, node.loop().nanos()));
         }
         line.calls++;
         CallContext context = CallContext.of(Flow.EVENT_WAIT, Deadline.after(BUDGET, node.loop()), Trace.NONE);

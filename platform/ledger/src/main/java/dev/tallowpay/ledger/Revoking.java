@@ -46,13 +46,14 @@ final class Revoking {
 
     private static Success revoked(Exchange exchange, String subject, Answer answer) {
         long beforeS = answer.getDecision().getApplied().getRevokedBeforeS();
+        // A replay has only the shard's time, which may be far from the clock that dated the revocation.
         long clockMs = answer.getClockMs() == 0 ? answer.getTimeMs() : answer.getClockMs();
         SentCredit sent = SentCredit.newBuilder()
                 .setPayer(exchange.view().caller().text())
                 .setPayee(subject)
                 .setSentByMs(answer.getDecision().getReplayed() ? answer.getTimeMs() : 0)
                 .setRevokedBeforeS(beforeS)
-                .setEarlyMs(TimeUnit.SECONDS.toMillis(beforeS) - clockMs)
+                .setEarlyMs(Math.min(1_000, TimeUnit.SECONDS.toMillis(beforeS) - clockMs))
                 .setEndsOffers(exchange.view().hasWarrant() && Party.of(subject) == Party.OPERATOR)
                 .build();
         return (response, _) -> response.presentSpan(Response.AWAITED_FIELD_NUMBER, Span.of(sent.toByteArray()))

@@ -77,6 +77,7 @@ record TokenStandings(Background store, Routing routing) {
         private void take(int shard, int place, Token.Standing standing, Answer answer) {
             Token token = tokens.get(place);
             if (standing == Token.Standing.LATER
+                    && token.getAhead()
                     && RevocationLists.isAhead(Integer.toUnsignedLong(token.getIssuedS()), answer.getClockMs())) {
                 // It is called revoked only once it will stay so.
                 calls++;

@@ -1,5 +1,6 @@
 package dev.tallowpay.tiers;
 
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.domain.RevocationFollower;
 import dev.tallowpay.domain.TokenChecks.Finding;
@@ -11,8 +12,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The part of a gateway that judges tokens. */
 final class TokenGate {
-    final RevocationCopy copy = new RevocationCopy();
+    final RevocationCopy copy;
     final Host host;
+
+    long clockAheadMs;
 
     private final World world;
     private final RevocationFollower follower;
@@ -20,6 +23,7 @@ final class TokenGate {
     /** Returns when the gateway would open its port. */
     TokenGate(World world, int pricingNode) {
         this.world = world;
+        copy = new RevocationCopy(() -> world.nowMs() + clockAheadMs);
         FakeNode node = world.addGateway(pricingNode);
         host = node.loop();
         follower = new RevocationFollower(node, copy);
@@ -46,6 +50,15 @@ final class TokenGate {
         follower.checks().ask(subject, issuedS, onlyPrices, 0, Deadline.after(World.BUDGET, host), found::add);
         world.time.runUntil(() -> !found.isEmpty());
         return found.getFirst();
+    }
+
+    /** Adds to a write's warrant what this gateway's clocks say. */
+    Request.Builder dated(Request.Builder write) {
+        long issuedS = write.getWarrant().getIssuedS();
+        write.getWarrantBuilder()
+                .setAhead(copy.clocks().isAhead(issuedS, host.nanos()))
+                .setClockMs(write.hasRevoke() ? copy.clocks().revokingMillis(issuedS, host.nanos()) : 0);
+        return write;
     }
 
     boolean vouchesFor(String subject, long issuedS) {

@@ -140,6 +140,22 @@ class WarrantFaultsTest extends Till {
     }
 
     @Test
+    void anyShardSpeaksForAnOperatorWhoseOwnIsOutOfReach() {
+        String reader = world.subjectOn(1, "operator:reader");
+        TokenGate gateway = gateways.getFirst();
+        gateway.host.freeze();
+        revoke(till);
+        world.shardOf(till).freeze();
+        world.time.pass(Duration.ofSeconds(5));
+        gateway.host.thaw();
+        world.time.pass(PROMISE);
+
+        assertThat(gateway.vouchesFor(reader, earlierS)).isTrue();
+        assertThat(gateway.judge(till, earlierS)).isEqualTo(Finding.REVOKED);
+        assertThat(gateway.judge(victims.getLast(), earlierS)).isEqualTo(Finding.UNSAID);
+    }
+
+    @Test
     void eachArrivesInTimeAcrossSitesDuringAHundredThousandOthers() {
         world.network.delay = Duration.ofMillis(35);
         List<String> ended = new ArrayList<>();

@@ -133,11 +133,11 @@ class WarrantTest extends Till {
         long reading = nowS() + 75;
         long writing = nowS() + 80;
         assertThat(gateway.judge(shopper, reading)).isEqualTo(Finding.GOOD);
-        place(purchase(shopper, writing));
+        place(gateway.dated(purchase(shopper, writing)));
         revoke(shopper);
         world.time.pass(Duration.ofSeconds(2));
         assertThat(gateway.judge(shopper, reading)).isEqualTo(Finding.REVOKED);
-        assertThat(rejection(purchase(shopper, writing))).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
+        assertThat(rejection(gateway.dated(purchase(shopper, writing)))).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
 
         for (int step = 0; step < 10; step++) {
             world.time.pass(Duration.ofSeconds(10));
@@ -145,7 +145,8 @@ class WarrantTest extends Till {
             for (long issuedS : List.of(reading, writing)) {
                 assertThat(List.of(gateway.judge(shopper, issuedS), started.judge(shopper, issuedS)))
                         .containsOnly(Finding.REVOKED);
-                assertThat(rejection(purchase(shopper, issuedS))).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
+                assertThat(rejection(gateway.dated(purchase(shopper, issuedS))))
+                        .isEqualTo(Rejection.Reason.TOKEN_REVOKED);
             }
         }
         assertThat(gateway.judge(shopper, reading + 1)).isEqualTo(Finding.GOOD);

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The clocks of each shard, and of both, are wrong for good or for a while. No other tier has a clock here. */
+/** The clocks of each shard, and of both, are wrong for good or for a while. */
 class WrongClocksTest extends Till {
     private final TokenGate gateway = new TokenGate(world, 0);
     private final List<String> shoppers = List.of(shopper, world.subjectOn(1, "shopper:s"));
@@ -41,6 +41,24 @@ class WrongClocksTest extends Till {
             long afterS = nowS();
             assertThat(rejection(purchase(subject, beforeS))).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
             place(purchase(subject, afterS));
+            world.time.pass(Duration.ofSeconds(2));
+            assertThat(gateway.judge(subject, beforeS)).isEqualTo(Finding.REVOKED);
+            assertThat(gateway.judge(subject, afterS)).isEqualTo(Finding.GOOD);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-600,0,0", "600,0,0", "0,-600,0", "0,600,0", "0,0,-600", "0,0,600", "-600,-600,0"})
+    void aRevocationEndsJustTheEarlierTokensWhileAClockIsWrong(long firstS, long secondS, long gatewaysS) {
+        gateway.clockAheadMs = gatewaysS * 1_000;
+        setClocks(firstS, secondS);
+        for (String subject : shoppers) {
+            long beforeS = nowS();
+            World.answer(world.attemptAndAwaitCredit(gateway.dated(issued(beforeS, revocation(subject)))));
+            long afterS = nowS();
+
+            assertThat(rejection(gateway.dated(purchase(subject, beforeS)))).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
+            place(gateway.dated(purchase(subject, afterS)));
             world.time.pass(Duration.ofSeconds(2));
             assertThat(gateway.judge(subject, beforeS)).isEqualTo(Finding.REVOKED);
             assertThat(gateway.judge(subject, afterS)).isEqualTo(Finding.GOOD);

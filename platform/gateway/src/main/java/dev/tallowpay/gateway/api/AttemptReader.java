@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.RevocationCopy;
+import dev.tallowpay.domain.ShardClocks;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.api.OfferBodies.Draft;
@@ -63,6 +64,7 @@ final class AttemptReader {
             Target target,
             String subject,
             long issuedAtS,
+            long readAt,
             @Nullable String key,
             @Nullable Draft draft,
             Head head) {
@@ -70,7 +72,7 @@ final class AttemptReader {
         Opened leavingSlotsToOthers() {
             return head.ticket() != null || head.endsDoubt()
                     ? this
-                    : new Opened(inbound, target, subject, issuedAtS, key, draft, head.withoutPatience());
+                    : new Opened(inbound, target, subject, issuedAtS, readAt, key, draft, head.withoutPatience());
         }
     }
 
@@ -121,7 +123,7 @@ final class AttemptReader {
                 token.keyVersion(),
                 holder,
                 Began.ageNanos(AttemptHeaders.beganMillis(inbound, key), now - inbound.readyAt()));
-        return new Opened(inbound, target, subject, token.issuedAtS(), key, draft, head);
+        return new Opened(inbound, target, subject, token.issuedAtS(), now, key, draft, head);
     }
 
     private static long intention(Inbound inbound, Target target, long caller, @Nullable String key) throws BadRequest {
@@ -174,10 +176,16 @@ final class AttemptReader {
                     .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(asked));
         }
         if (opened.target().route().write() && revocations.storeChecks()) {
+            ShardClocks clocks = revocations.clocks();
+            long now = opened.readAt();
+            boolean revokes = opened.target().route() == Route.REVOKE;
             writer.begin(Request.WARRANT_FIELD_NUMBER)
                     .integer(Warrant.ISSUED_S_FIELD_NUMBER, opened.issuedAtS())
                     .integer(Warrant.OFFER_KEY_FIELD_NUMBER, sent.offerKey())
                     .integer(Warrant.OFFER_ISSUED_S_FIELD_NUMBER, sent.offerIssuedS())
+                    .integer(Warrant.AHEAD_FIELD_NUMBER, clocks.isAhead(opened.issuedAtS(), now) ? 1 : 0)
+                    .integer(
+                            Warrant.CLOCK_MS_FIELD_NUMBER, revokes ? clocks.revokingMillis(opened.issuedAtS(), now) : 0)
                     .end();
         }
         return writer.finish();

@@ -24,9 +24,6 @@ import java.util.random.RandomGenerator;
 
 /** Makes an offer of a draft and its quote. The inner tiers see only that quote, and nothing is stored. */
 final class OfferMaker {
-    /** What is known of a shard's clock is behind by less. */
-    private static final long CLOCK_LAG_S = 5;
-
     private final OfferSeals seals;
     private final ShardClocks clocks;
     private final Clock steady;
@@ -66,7 +63,7 @@ final class OfferMaker {
         SignedOffer offer = draft.offer().toBuilder()
                 .setId(newId())
                 .setTerms(terms)
-                .setIssuedS((int) issuedS(operator))
+                .setIssuedS((int) clocks.issuedNoLaterThanS(operator.issuedAtS(), steady.nanos()))
                 .build();
         json.begin()
                 .member("id", offer.getId())
@@ -80,12 +77,6 @@ final class OfferMaker {
     /** An offer's end is dated by the clock that will judge it. */
     private long clockOf(String subject) {
         return clocks.millis(Placement.slotOf(subject), steady.nanos());
-    }
-
-    /** A token that is in use has been issued, whatever it says. So any later revocation ends the offer. */
-    private long issuedS(Valid operator) {
-        long nowS = TimeUnit.MILLISECONDS.toSeconds(clockOf(operator.subject()));
-        return operator.issuedAtS() > nowS + CLOCK_LAG_S ? nowS : operator.issuedAtS();
     }
 
     private static long total(Terms terms, long lines) throws BadRequest {

@@ -22,6 +22,9 @@ public final class RevocationLists {
     /** All slots' lists then take 8 MiB. Part of the on-disk format. */
     public static final int MOST_SUBJECTS = 128;
 
+    /** Of a group's list of operators, which is in every flush and every grant of slots. Part of the on-disk format. */
+    public static final int MOST_OPERATORS = 1024;
+
     /** For a reader that has only the list. It must not trust a token from before {@code spilled_before_s}. */
     public static final LongUnaryOperator NONE_SPILLED = _ -> 0;
 

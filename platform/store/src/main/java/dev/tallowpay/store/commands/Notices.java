@@ -130,15 +130,15 @@ public record Notices(
     }
 
     /** For an operator's write. */
-    Answer revoke(byte[] subject) {
+    Answer revoke(byte[] subject, long clockMs) {
         Rejection.Reason obstacle = obstacleTo(subject);
         if (obstacle != null) {
             return Answers.rejected(obstacle);
         }
-        long beforeS = TimeUnit.MILLISECONDS.toSeconds(step.clockMs()) + 1;
+        long beforeS = TimeUnit.MILLISECONDS.toSeconds(clockMs) + 1;
         send(FlatNotice.revoking(subject, beforeS));
         return Answers.applied(Applied.newBuilder().setRevokedBeforeS(beforeS)).toBuilder()
-                .setClockMs(step.format() >= KnownCommands.WARRANT_FORMAT ? step.clockMs() : 0)
+                .setClockMs(step.format() >= KnownCommands.WARRANT_FORMAT ? clockMs : 0)
                 .build();
     }
 

@@ -112,13 +112,17 @@ public final class RevokedTokens {
 
     void put(byte[] row, byte[] list) {
         int slot = StorageKeys.slot(row);
-        changes[slot] = Math.max(latest() + 1, group.getTimeMs() * NUMBERS_PER_MS);
-        group.setLastRevocation(changes[slot]);
+        numberAChange();
+        changes[slot] = latest();
         table.put(
                 StorageKeys.chunk(StorageKeys.REVOCATIONS, slot),
                 ByteBuffer.allocate(Long.BYTES).putLong(changes[slot]).array());
         rows.put(row, list);
         keep(slot, list);
+    }
+
+    void numberAChange() {
+        group.setLastRevocation(Math.max(latest() + 1, group.getTimeMs() * NUMBERS_PER_MS));
     }
 
     void delete(byte[] row) {
@@ -136,10 +140,10 @@ public final class RevokedTokens {
                 >= beforeS;
     }
 
-    /** Whether no revocation can concern the token, which most often takes no more than a comparison. */
-    boolean isClearOf(byte[] owner, long issuedS, long clockMs) {
+    /** Whether the token is later than all of its slot's revocations. */
+    boolean isClearOf(byte[] owner, long issuedS) {
         RevocationList list = lists.get(StorageKeys.slot(owner));
-        return list == null || (issuedS >= RevocationLists.latestS(list) && !RevocationLists.isAhead(issuedS, clockMs));
+        return list == null || issuedS >= RevocationLists.latestS(list);
     }
 
     public Token.Standing standing(byte[] owner, long issuedS) {
@@ -161,16 +165,19 @@ public final class RevokedTokens {
 
     /** It has the lists of slots that are coming or going too, since even an old list is true. */
     public Revocations.Builder changedAfter(long number) {
-        Revocations.Builder page = Revocations.newBuilder().setLatest(latest()).setThrough(latest());
+        Revocations.Builder page = Revocations.newBuilder().setLatest(latest());
+        if (group.hasRevokedOperators()) {
+            page.setOperators(group.getRevokedOperators());
+        }
         int bytes = 0;
         for (int slot : changedSlots(number)) {
+            if (bytes >= PAGE_BYTES) {
+                return page;
+            }
             page.putLists(slot, listOf(slot)).setThrough(changes[slot]);
             bytes += listOf(slot).getSerializedSize();
-            if (bytes >= PAGE_BYTES) {
-                break;
-            }
         }
-        return page;
+        return page.setThrough(latest());
     }
 
     private List<Integer> changedSlots(long afterNumber) {

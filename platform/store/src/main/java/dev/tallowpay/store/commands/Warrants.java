@@ -9,10 +9,12 @@ import dev.tallowpay.store.api.v4.GroupRecord;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.RevocationList;
 import dev.tallowpay.store.api.v4.Token;
+import dev.tallowpay.store.api.v4.Warrant;
 import dev.tallowpay.store.requests.Fields;
 import dev.tallowpay.store.requests.FlatWarrant;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.Parties;
+import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.Step;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +23,30 @@ import org.jspecify.annotations.Nullable;
  * own list of revoked operators, so that no checkout waits for an operator's shard. See journal/warrants.md.
  */
 public record Warrants(RevokedTokens revoked, GroupRecord.Builder group, Step step) {
-    /** The list is in every flush and every grant of slots. Part of the on-disk format. */
-    static final int MOST_OPERATORS = 1024;
+    /** A write reaches its shard within its deadline of 30 s. */
+    private static final long LONGEST_WAY_MS = 31_000;
 
     /** One that is ended for its date is noted, so that it stays so when that date comes. */
     boolean endsToken(byte[] owner, @Nullable FlatWarrant warrant) {
-        if (warrant == null || revoked.isClearOf(owner, warrant.issuedS(), step.clockMs())) {
+        if (warrant == null || (!warrant.ahead() && revoked.isClearOf(owner, warrant.issuedS()))) {
             return false;
         }
         Token.Standing standing = revoked.standing(owner, warrant.issuedS());
-        if (standing == Token.Standing.LATER && RevocationLists.isAhead(warrant.issuedS(), step.clockMs())) {
+        if (standing == Token.Standing.LATER
+                && warrant.ahead()
+                && RevocationLists.isAhead(warrant.issuedS(), step.clockMs())) {
             revoked.endToken(owner, warrant.issuedS());
             return true;
         }
         return standing == Token.Standing.REVOKED;
+    }
+
+    /** The time by which a revocation is dated. A shard whose clock is not that of most others has no say. */
+    long clockMsFor(Warrant revoker) {
+        long leadMs = step.clockMs() - revoker.getClockMs();
+        return revoker.getClockMs() <= 0 || (leadMs >= 0 && leadMs <= LONGEST_WAY_MS)
+                ? step.clockMs()
+                : RequestChecks.checkTime(revoker.getClockMs());
     }
 
     /** Null if there is none, or no offer. The operator is given by its id. */
@@ -75,8 +87,11 @@ public record Warrants(RevokedTokens revoked, GroupRecord.Builder group, Step st
     }
 
     private void add(RevocationList operators) {
-        if (RevocationLists.latestS(operators) > 0) {
-            group.setRevokedOperators(RevocationLists.merge(group.getRevokedOperators(), operators, MOST_OPERATORS));
+        RevocationList merged =
+                RevocationLists.merge(group.getRevokedOperators(), operators, RevocationLists.MOST_OPERATORS);
+        if (!merged.equals(group.getRevokedOperators())) {
+            group.setRevokedOperators(merged);
+            revoked.numberAChange();
         }
     }
 }

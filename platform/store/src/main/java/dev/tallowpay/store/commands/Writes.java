@@ -157,7 +157,8 @@ public final class Writes {
             case REFER -> payments.refer(party, write.getRefer());
             case FUND -> holds.fund(party, write.getFund(), order, entry);
             case BOOK_LOSS -> payments.bookLoss(party, write.getBookLoss(), entry);
-            case REVOKE -> payments.notices().revoke(Parties.keyOf(write.getRevoke()));
+            case REVOKE ->
+                payments.notices().revoke(Parties.keyOf(write.getRevoke()), warrants.clockMsFor(write.getWarrant()));
             case CHANGE_STOCK -> shelves.change(owner, write.getChangeStock());
             case CHANGE_PRICE -> shelves.reprice(owner, write.getChangePrice());
             case PUT_PRODUCT -> shelves.put(owner, write.getPutProduct());

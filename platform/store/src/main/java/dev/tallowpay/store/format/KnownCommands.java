@@ -181,10 +181,10 @@ public final class KnownCommands {
             OrderStatus 10
             Shipment 20
             Write 55
-            Warrant 1 2 3 4
+            Warrant 1 2 3 4 5 6
             Command 55 56
             EndOffers 1 2
-            Token 1 2
+            Token 1 2 3
             Shipment 55
             Shipment 14 15
             SlotsGrace 1 2

@@ -6,8 +6,8 @@ import dev.tallowpay.store.api.v4.Warrant;
 import dev.tallowpay.store.api.v4.Write;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Warrant}, with its numbers unsigned. */
-public record FlatWarrant(long issuedS, long offerKey, long offerIssuedS, boolean offerVouched) {
+/** A {@link Warrant}, with its numbers unsigned, and without what only a revocation has. */
+public record FlatWarrant(long issuedS, long offerKey, long offerIssuedS, boolean offerVouched, boolean ahead) {
     /** Null if it has none. */
     public static @Nullable FlatWarrant of(Write write) {
         Warrant warrant = write.getWarrant();
@@ -16,7 +16,8 @@ public record FlatWarrant(long issuedS, long offerKey, long offerIssuedS, boolea
                         unsigned(warrant.getIssuedS()),
                         unsigned(warrant.getOfferKey()),
                         unsigned(warrant.getOfferIssuedS()),
-                        warrant.getOfferVouched())
+                        warrant.getOfferVouched(),
+                        warrant.getAhead())
                 : null;
     }
 
@@ -26,7 +27,8 @@ public record FlatWarrant(long issuedS, long offerKey, long offerIssuedS, boolea
                 unsigned(in.number(Warrant.ISSUED_S_FIELD_NUMBER)),
                 unsigned(in.number(Warrant.OFFER_KEY_FIELD_NUMBER)),
                 unsigned(in.number(Warrant.OFFER_ISSUED_S_FIELD_NUMBER)),
-                in.number(Warrant.OFFER_VOUCHED_FIELD_NUMBER) != 0);
+                in.number(Warrant.OFFER_VOUCHED_FIELD_NUMBER) != 0,
+                in.number(Warrant.AHEAD_FIELD_NUMBER) != 0);
         in.finish();
         return read;
     }

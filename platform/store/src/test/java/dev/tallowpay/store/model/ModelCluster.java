@@ -20,7 +20,7 @@ import java.util.List;
 final class ModelCluster {
     static final long OPENING_CREDIT = 2_000;
 
-    private record Logged(int group, Request request, long timeMs, long logTimeMs) {}
+    private record Logged(int group, Request request, long clockMs, long timeMs, long logTimeMs) {}
 
     private final List<ModelGroup> groups = new ArrayList<>();
     private final List<Logged> log = new ArrayList<>();
@@ -58,7 +58,7 @@ final class ModelCluster {
         Request built = request.build();
         Answer answer = groups.get(group).answer(built, clockMs, logTimeMs);
         if (built.hasCommand()) {
-            log.add(new Logged(group, built, answer.getTimeMs(), logTimeMs));
+            log.add(new Logged(group, built, clockMs, answer.getTimeMs(), logTimeMs));
         }
         return answer;
     }
@@ -87,7 +87,7 @@ final class ModelCluster {
         for (Logged logged : log) {
             if (logged.timeMs() <= timeMs) {
                 cut.logTimeMs = logged.logTimeMs();
-                cut.ask(logged.group(), logged.request().toBuilder(), logged.timeMs());
+                cut.ask(logged.group(), logged.request().toBuilder(), logged.clockMs());
             }
         }
         return cut;

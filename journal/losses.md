@@ -55,3 +55,6 @@ Leaving the time out would also have given a key that pays again its old id, and
 ## Checks
 
 `OrderLossSimulationTest` runs paid, held and card orders through four losses of one or two groups, with moves between each acceptance and its reconciliation. It has no limited products, which `RecountTest` covers, and its losers take and give no slots after their copy.
+
+It found that a shopper's copy could still stay `held`, in 3 seeds of 24: a refund of a key's first payment had a higher version than the end of its second hold.
+Reading found a worse fault in the new code. A restored entry has both a key and a time in transit, so the replay of its key, once sealed, logged a field that no format allows, and every replica would have ended. The simulations have no format's gate, so `RecountTest` now asks it.

@@ -8,6 +8,7 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Decline;
+import dev.tallowpay.store.api.v4.OrderStatus;
 import dev.tallowpay.store.api.v4.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -133,6 +134,33 @@ class AfterALossTest extends Shop {
         assertThat(world.ask(Calls.capture(merchant, "c", order, 100)).hasCaptured())
                 .isTrue();
         assertThat(completeThroughMs()).isPositive();
+    }
+
+    @Test
+    void aSecondHoldEndsForItsShopperThoughTheFirstPaymentWasRefundedMeanwhile() throws IOException {
+        Request.Builder room = Calls.setPrice(merchant, "room", "room", 100);
+        room.getSetPriceBuilder().setHoldS(600);
+        world.ask(room);
+        Request.Builder checkout = Calls.checkout(shopper, "k", merchant, "room", 1, 100);
+        Shard.Rollback copy = shoppers.copyTo(folder.resolve("copy"));
+        String order = place(checkout);
+        settle();
+        assertThat(world.ask(Calls.capture(merchant, "c", order, 100)).hasCaptured())
+                .isTrue();
+        settle();
+        lose(shoppers, copy);
+        place(checkout);
+        settle();
+        assertThat(isLost(Calls.refund(merchant, "r", order, 5))).isFalse();
+        assertThat(world.ask(Calls.voidHold(merchant, "v", order)).hasVoided()).isTrue();
+        settle();
+
+        assertThat(List.of(shopper, merchant))
+                .map(party -> world.ask(Calls.order(party, order))
+                        .getOrder()
+                        .getStatus()
+                        .getState())
+                .containsOnly(OrderStatus.State.PAID);
     }
 
     private long completeThroughMs() {

@@ -92,20 +92,34 @@ public record SealedOrder(List<Event> events) {
     /** Null without the sale. */
     public @Nullable OrderStatus status() {
         int sales = 0;
-        OrderStatus latest = null;
+        Entry latest = null;
         for (Event event : events) {
             Entry entry = event.getEntry();
             sales += entry.getKind() == Entry.Kind.ORDER ? 1 : 0;
             // A refund may reach the shopper before the capture that it follows. A version comes again only after a
             // loss.
-            if (entry.hasStatus() && (latest == null || entry.getStatus().getVersion() >= latest.getVersion())) {
-                latest = entry.getStatus();
+            if (entry.hasStatus()
+                    && (latest == null
+                            || entry.getStatus().getVersion()
+                                    >= latest.getStatus().getVersion())) {
+                latest = entry;
             }
         }
         if (sales == 0) {
             return null;
         }
-        return sales == 1 && latest != null ? latest.toBuilder().clearKey().build() : sum();
+        return sales == 1 && latest != null ? statusAfter(latest) : sum();
+    }
+
+    /** A key that pays again counts its second hold's versions anew, so a refund of the first payment can outrank that hold's end. */
+    private OrderStatus statusAfter(Entry latest) {
+        OrderStatus.Builder status = latest.getStatus().toBuilder().clearKey();
+        boolean endedSince = latest.getKind() == Entry.Kind.REFUND
+                && status.getState() != OrderStatus.State.PAID
+                && events.stream()
+                        .map(Event::getEntry)
+                        .anyMatch(end -> SaleLines.endsHold(end) && end.getTimeMs() >= latest.getTimeMs());
+        return (endedSince ? status.setState(OrderStatus.State.PAID).clearHeldUntilMs() : status).build();
     }
 
     private Stream<Event> sales() {

@@ -12,7 +12,7 @@ Storing them would make every purchase two writes, the first on one operator's s
 | A third key | Another file, rotation and procedure for lost hosts. |
 | **A key derived from each token key** | Only gateways have it, it rotates with that key, and the two kinds of signature have nothing in common. |
 
-Retiring a key then ends its offers, which is right after a leak. A restore does the same, so an offer that was paid after the cut cannot pay again, unless the old key is brought back.
+Retiring a key then ends its offers, which is right after a leak. A restore does the same, so an offer that was paid after the cut cannot pay again, [even if the old key is brought back](bugs/links-kit-revives-offers-and-tokens.md).
 But a paid offer must still replay. An offer whose signature fails is therefore not refused at the gateway, if it names its caller and its key: it goes to the store as a write that rejects an open key.
 The fingerprint covers the offer's text, so only the very text that paid gets the 201. A key's version in the offer would spare forgeries that trip, but a forger can name a retired version, so it was left out.
 A plain checkout under `offers: required` goes the same way, and so replays if it paid before the switch.

@@ -50,6 +50,11 @@ final class RestoreCommand implements Callable<Integer> {
                     restored.seeded(), restored.storeNodes());
         }
         System.out.println("Its first start draws a new token key, so issue new tokens then.");
+        if (restored.otherAuthority()) {
+            System.out.println(
+                    "Its gateways have other certificates than before, so callers need its tls/ca.pem. To keep the"
+                            + " old ones, put the old cluster's wrapping.key in an empty folder before any 'init', and restore into that.");
+        }
         if (restored.access().requiresOffers() || !restored.access().limits().isEmpty()) {
             System.out.printf(
                     "It keeps the cut's guards: offers are %s, and topology.yaml has limits for %d callers. To lift one, run"

@@ -55,6 +55,7 @@ class FolderGoneBackTest extends CommandTest {
             Marketplace market = new Marketplace(cluster, "operator:o");
             String byCard = market.buy(shopper, "merchant:m", "tea", "card");
             market.fund("funding", byCard);
+            cluster.write("operator:o", "POST /v1/revocations", "end", "{\"subject\": \"shopper:thief\"}");
             goBack();
             archive = Files.move(archive, dir.resolve("away"));
             new Startup(cluster.control()).start(cluster.control().localDaemons());
@@ -71,7 +72,9 @@ class FolderGoneBackTest extends CommandTest {
             Shell.Result refused = tallowpay("accept-loss", "--dir", folder, 0);
             assertThat(refused.err()).contains("only one of the two can go on");
             List<JsonNode> writes = listedBy(refused.out());
-            assertThat(writes).hasSize(5);
+            assertThat(writes).hasSize(6);
+            assertThat(fields(writes.getLast(), "kind", "subject", "outcome"))
+                    .containsExactly("revoke", "shopper:thief", "applied");
             assertThat(fields(writes.get(2), "order_id", "amount", "operator", "fee", "funding"))
                     .containsExactly(byCard, "11", "o", "10", "card");
             assertThat(writes.subList(3, 5))

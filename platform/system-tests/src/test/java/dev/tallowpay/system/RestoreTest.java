@@ -66,12 +66,18 @@ class RestoreTest extends CommandTest {
         Path d = dir.resolve("d");
         Path b = dir.resolve("backup");
         String token;
+        JsonNode offer;
         try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            cluster.write("merchant:m1", "PUT /v1/products/a", "k", "{\"price\": 100}");
             token = cluster.control().token("shopper:ann", Duration.ofHours(1));
             tallowpay("backup", "--dir", d, "--out", b).ok();
             String contents = Files.readString(b.resolve("backup.json"));
             tallowpay("rotate", "--dir", d, "token").ok();
             assertThat(b.resolve("backup.json")).hasContent(contents).content().doesNotContain("token.key");
+            String terms = """
+                    {"shopper": "ann", "merchant": "m1", "items": [{"sku": "a", "quantity": 1}]}""";
+            offer = cluster.write("operator:o", "POST /v1/offers", "", terms).body();
+            assertThat(accept(cluster, offer)).isEqualTo(201);
         }
 
         tallowpay("restore", "--from", b, "--dir", dir.resolve("new")).ok();
@@ -84,7 +90,22 @@ class RestoreTest extends CommandTest {
             tallowpay("rotate", "--dir", dir.resolve("new"), "token").ok();
             assertThat(statuses(restored.control(), Cluster.open(d).token("shopper:ann", Duration.ofHours(1))))
                     .containsExactly("200");
+            assertThat(accept(restored, offer))
+                    .as("an offer that paid after the cut")
+                    .isEqualTo(403);
+            assertThat(new Marketplace(restored, "operator:o").buy("shopper:ann", "merchant:m1", "a", "balance"))
+                    .isNotEmpty();
         }
+    }
+
+    private static int accept(TestCluster cluster, JsonNode offer) {
+        String checkout = "{\"offer\": %s}".formatted(offer.required("offer"));
+        return cluster.write(
+                        "shopper:ann",
+                        "POST /v1/checkouts",
+                        offer.required("id").asText(),
+                        checkout)
+                .status();
     }
 
     @Test

@@ -149,6 +149,7 @@ final class AbandonedLines implements AbandonedLog.Reader, Closeable {
                 payment(Names.operator(write.getFund().getOperator()), owner, line)
                         .put("reference", write.getFund().getReference());
             }
+            case REVOKE -> line.put("subject", Names.subject(write.getRevoke()));
             case PUT_PRODUCT -> product(write.getPutProduct(), line);
             case CHANGE_PRICE ->
                 line.put("sku", write.getChangePrice().getSku())

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -177,10 +178,10 @@ public final class AcceptedLoss {
     }
 
     private long bookOnce() throws IOException {
-        boolean whole = acrossElections(() -> {
+        OptionalLong repairedMs = acrossElections(() -> {
             settledBooks();
             stocktaking.run();
-            return reconciliation().run();
+            return reconciliation().repair();
         });
         long bookings = ask(
                         "query",
@@ -204,7 +205,12 @@ public final class AcceptedLoss {
         if (difference != 0 && !ask("write", entry).getDecision().hasApplied()) {
             throw new IOException("the store did not take the entry");
         }
-        if (whole) {
+        if (repairedMs.isPresent()) {
+            // Last, since the doubt is what tells another host, or a restore of a cut from now, that this work is owed.
+            acrossElections(() -> {
+                reconciliation().endDoubt(repairedMs.getAsLong());
+                return repairedMs;
+            });
             Files.deleteIfExists(unbooked);
             Folders.sync(cluster.dir());
         }

@@ -28,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
@@ -64,11 +65,11 @@ final class Reconciliation {
         return earliestLossMs(new Groups(cluster)) != Long.MAX_VALUE;
     }
 
-    /** Returns false if it must wait for the end of an upgrade. */
-    boolean run() throws IOException {
+    /** Returns the time through which {@link #endDoubt} may then be called. None if it must wait for the end of an upgrade. */
+    OptionalLong repair() throws IOException {
         Groups groups = new Groups(cluster);
         if (awaitsUpgrade(Shards.each(groups.numbers(), groups::format).values())) {
-            return false;
+            return OptionalLong.empty();
         }
         long beganMs = Collections.max(Shards.each(
                         groups.numbers(),
@@ -88,8 +89,7 @@ final class Reconciliation {
                                         ? "funder"
                                         : role.name().toLowerCase(Locale.ROOT),
                                 entries)));
-        endDoubt(beganMs);
-        return true;
+        return OptionalLong.of(beganMs);
     }
 
     /** A node of an earlier release can neither list its orders nor take what they lack. */
@@ -191,7 +191,7 @@ final class Reconciliation {
     }
 
     /** A slot that moves between the readings of two groups shows in neither, so all must be clear twice in a row. */
-    private void endDoubt(long throughMs) throws IOException {
+    void endDoubt(long throughMs) throws IOException {
         Reconcile done = Reconcile.newBuilder().setDoneThroughMs(throughMs).build();
         for (int round = 0, clear = 0; clear < 2; round++) {
             if (round == VAIN_ROUNDS) {

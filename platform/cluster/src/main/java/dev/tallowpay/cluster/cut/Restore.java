@@ -27,8 +27,10 @@ public final class Restore {
      * @param seeded how many of all the store nodes are this machine's
      * @param access whose tokens the new cluster accepts, and its guards
      * @param leftOut the other providers of the cut
+     * @param otherAuthority another authority than before signs its gateways' certificates
      */
-    public record Result(Instant began, int seeded, int storeNodes, Access access, List<Issuer> leftOut) {}
+    public record Result(
+            Instant began, int seeded, int storeNodes, Access access, List<Issuer> leftOut, boolean otherAuthority) {}
 
     public static Result run(Path from, Path dir, Optional<String> host) throws IOException {
         try (SavedCut cut = BackupCut.open(from)) {
@@ -60,7 +62,8 @@ public final class Restore {
                     stores.size(),
                     cut.groups().size() * topology.resilience().replicas(),
                     topology.access(),
-                    leftOut);
+                    leftOut,
+                    seeding.leavesAuthorityOf(cut.blueprint()));
         }
     }
 

@@ -18,6 +18,7 @@ import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * What a backup keeps of a cluster's folder: its topology, its state, and the certificates that its clients depend on. It has
  * no token key and no link key, so a restored cluster accepts neither the old one's tokens nor its nodes.
  *
- * @param secrets in Base64, by their paths in the folder. Token keys among those of an earlier release are ignored
+ * @param secrets in Base64, by their paths in the folder, with the private keys {@linkplain SealedKeys sealed}. Token keys among those of an earlier release are ignored
  * @param slots which shard holds which slots, in a backup of the releases that kept a map
  * @param state the control group's, without keys, in Base64. Backups of earlier releases have none
  */
@@ -56,7 +57,7 @@ public record Blueprint(
             secrets.put(name(folder, kept.certificate()), encode(folder, own.certificate()));
             secrets.put(name(folder, kept.key()), encode(folder, own.key()));
         }
-        return of(cluster.layout(), secrets);
+        return of(cluster.layout(), SealedKeys.seal(folder, secrets));
     }
 
     /** An archive has only the view, and so no certificates. */
@@ -66,6 +67,24 @@ public record Blueprint(
 
     public Access access() throws IOException {
         return parse(topology).access();
+    }
+
+    /** Whether it has a certificate that callers may depend on, and that this folder does without. */
+    boolean hasOtherCertificates(Folder folder, Topology own) {
+        Path file = folder.authority().certificate();
+        return own.gatewayCertificate() == null
+                && Files.exists(file)
+                && (has(folder, folder.keptCertificate().certificate())
+                        || (has(folder, file) && !Arrays.equals(folder.read(file), contents(folder, file))));
+    }
+
+    /**
+     * With the private keys that a restore into this folder can read.
+     *
+     * @param alone no other host must come to the same result
+     */
+    Blueprint openedFor(Folder folder, boolean alone) {
+        return new Blueprint(topology, shards, openingCredit, SealedKeys.open(secrets, folder, alone), slots, state);
     }
 
     private static Topology parse(String text) throws IOException {
@@ -125,7 +144,7 @@ public record Blueprint(
 
     /**
      * The user's own certificate stays where it is renewed, if this machine has it. Otherwise the topology is given the
-     * backup's copy.
+     * backup's copy. If its key cannot be decrypted, the data is restored all the same, and the cluster's authority signs one.
      */
     Topology withCertificateAtHand(Folder folder, Topology topology) {
         KeyFiles own = topology.gatewayCertificate();
@@ -141,6 +160,9 @@ public record Blueprint(
             folder.write(kept.certificate(), folder.read(own.certificate()));
             folder.write(kept.key(), folder.read(own.key()));
             return topology.withGatewayCertificate(kept);
+        }
+        if (has(folder, kept.certificate()) && !has(folder, kept.key())) {
+            return topology.withGatewayCertificate(null);
         }
         if (!secrets.containsKey(name(folder, kept.key()))) {
             throw new InputException(

@@ -58,11 +58,12 @@ public final class Seeding implements AutoCloseable {
     }
 
     /** Makes the folder from the blueprint, unless it comes from {@code init} and has never been started. */
-    public static Seeding begin(Path dir, Blueprint blueprint, String cut, Instant time, Optional<String> host)
+    public static Seeding begin(Path dir, Blueprint saved, String cut, Instant time, Optional<String> host)
             throws IOException {
         Folder folder = new Folder(dir);
         new Migration(folder).run();
-        requireRoom(folder, blueprint, host);
+        requireRoom(folder, saved, host);
+        Blueprint blueprint = saved.openedFor(folder, host.isEmpty());
         Folders.create(folder.dir());
         FileChannel lock = FileChannel.open(
                 folder.restoring(), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -94,6 +95,11 @@ public final class Seeding implements AutoCloseable {
 
     public Cluster cluster() {
         return cluster;
+    }
+
+    /** Whether callers who trusted the blueprint's cluster will not trust this cluster. */
+    public boolean leavesAuthorityOf(Blueprint blueprint) {
+        return cluster.topology().tls() && blueprint.hasOtherCertificates(folder, cluster.topology());
     }
 
     public List<Slot> stores() {

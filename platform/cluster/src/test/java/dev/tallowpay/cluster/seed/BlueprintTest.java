@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster.seed;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,10 +24,13 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -52,6 +56,7 @@ class BlueprintTest {
                 "gateway_certificate: {chain: machine/issuer/tls/gateway.pem, key: machine/issuer/tls/gateway.key}"));
         String chain = Files.readString(machine.resolve("issuer/tls/gateway.pem"));
         String key = Files.readString(machine.resolve("issuer/tls/gateway.key"));
+        bringWrappingKey("machine/prod", "new");
         Folders.delete(machine);
 
         Seeding.begin(dir.resolve("new"), blueprint, "1", CUT, Optional.empty()).close();
@@ -68,6 +73,7 @@ class BlueprintTest {
         Blueprint blueprint = Blueprint.of(init(
                 "machine/prod",
                 "gateway_certificate: {chain: machine/issuer/tls/gateway.pem, key: machine/issuer/tls/gateway.key}"));
+        bringWrappingKey("machine/prod", "new");
         Folders.delete(dir.resolve("machine"));
         Seeding.begin(dir.resolve("new"), blueprint, "1", CUT, Optional.empty()).close();
 
@@ -128,6 +134,59 @@ class BlueprintTest {
         assertThat(blueprint.savedState().toString())
                 .doesNotContain(Files.readString(prod.dir().resolve("token.key")))
                 .doesNotContain(Files.readString(prod.dir().resolve("link.key")));
+    }
+
+    @Test
+    void itsPrivateKeysAreOfNoUseWithoutTheWrappingKey() throws IOException {
+        init("issuer", "tls: true");
+        Cluster prod =
+                init("prod", "gateway_certificate: {chain: issuer/tls/gateway.pem, key: issuer/tls/gateway.key}");
+        Blueprint blueprint = Blueprint.of(prod);
+        byte[] trusted = Files.readAllBytes(prod.authorityFile());
+        bringWrappingKey("prod", "owner");
+        Folders.delete(prod.dir());
+        Folders.delete(dir.resolve("issuer"));
+
+        assertThat(blueprint.secrets().values())
+                .map(text -> new String(Base64.getDecoder().decode(text), ISO_8859_1))
+                .noneMatch(contents -> contents.contains("PRIVATE KEY"));
+        try (Seeding thief = Seeding.begin(dir.resolve("thief"), blueprint, "1", CUT, Optional.empty());
+                Seeding owner = Seeding.begin(dir.resolve("owner"), blueprint, "1", CUT, Optional.empty())) {
+            assertThat(thief.leavesAuthorityOf(blueprint)).isTrue();
+            assertThat(owner.cluster().authorityFile()).hasBinaryContent(trusted);
+        }
+    }
+
+    @Test
+    void thePlainKeysOfAnEarlierReleaseAreRestored() throws IOException {
+        Cluster prod = init("prod", "tls: true");
+        Blueprint now = Blueprint.of(prod);
+        Map<String, String> plain = new TreeMap<>();
+        for (String name : List.of("tls/ca.pem", "tls/ca.key")) {
+            plain.put(
+                    name,
+                    Base64.getEncoder()
+                            .encodeToString(Files.readAllBytes(prod.dir().resolve(name))));
+        }
+        Blueprint earlier = new Blueprint(now.topology(), now.shards(), now.openingCredit(), plain, null, now.state());
+
+        try (Seeding seeding = Seeding.begin(dir.resolve("new"), earlier, "1", CUT, Optional.empty())) {
+            assertThat(seeding.cluster().authorityFile()).hasSameBinaryContentAs(prod.authorityFile());
+        }
+    }
+
+    @Test
+    void oneOfSeveralHostsGoesByItsOwnFolderAlone() throws IOException {
+        Cluster prod = init("prod", "tls: true, hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}");
+        Blueprint blueprint = Blueprint.of(prod);
+        bringWrappingKey("prod", "told");
+
+        for (String name : List.of("told", "untold")) {
+            Path folder = Setup.init(dir.resolve(name), prod.topology()).dir();
+            try (Seeding seeding = Seeding.begin(folder, blueprint, "1", CUT, Optional.of("a"))) {
+                assertThat(seeding.leavesAuthorityOf(blueprint)).isEqualTo(name.equals("untold"));
+            }
+        }
     }
 
     @Test
@@ -228,6 +287,12 @@ class BlueprintTest {
         try (var pem = new JcaPEMWriter(Files.newBufferedWriter(cluster.authorityFile()))) {
             pem.writeObject(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate())));
         }
+    }
+
+    private void bringWrappingKey(String from, String to) throws IOException {
+        Files.copy(
+                new Folder(dir.resolve(from)).wrappingKey(),
+                new Folder(Files.createDirectory(dir.resolve(to))).wrappingKey());
     }
 
     private Cluster onTwoStoreHosts() throws IOException {

@@ -7,7 +7,9 @@ import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
+import dev.tallowpay.control.wire.ClusterStateOrBuilder;
 import dev.tallowpay.control.wire.Host;
+import dev.tallowpay.control.wire.Key;
 import dev.tallowpay.control.wire.KeyKind;
 import dev.tallowpay.control.wire.KeyRing;
 import dev.tallowpay.control.wire.Request;
@@ -15,6 +17,9 @@ import dev.tallowpay.control.wire.Tier;
 
 /** Checks an operator's request, and turns it into the next state. A repeat of a request changes nothing more. */
 final class Requests {
+    /** A gateway of an earlier release would sign offers without their key's scope. */
+    private static final int OFFER_SCOPE_FORMAT = 8;
+
     private Requests() {}
 
     /** Throws {@link RefusedException}, after which the draft is of no use. */
@@ -58,7 +63,12 @@ final class Requests {
         refuseIf(ring.getCurrent() < Keys.newest(ring), "another new key is on its way into use");
         refuseIf(Keys.accepted(ring).size() > 1, "only one old key is kept; retire it first");
         int version = Keys.newest(ring) + 1;
-        Keys.put(draft, rotate.getKind(), ring.toBuilder().addKeys(Keys.key(version, rotate.getSecret())));
+        Key.Builder key = Keys.key(version, rotate.getSecret()).toBuilder();
+        ClusterStateOrBuilder state = draft.state();
+        if (rotate.getKind() == KeyKind.TOKEN && state.hasOrigin() && state.getFormat() >= OFFER_SCOPE_FORMAT) {
+            key.setOfferScope(state.getIdentity().getCluster());
+        }
+        Keys.put(draft, rotate.getKind(), ring.toBuilder().addKeys(key));
         draft.because("%s key %s is accepted", Keys.label(rotate.getKind()), version);
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OfferSeals {
     /** It has no dot, so no token's signature is ever that of this text. */
-    private static final byte[] PURPOSE = "tallowpay offers 1".getBytes(US_ASCII);
+    private static final String PURPOSE = "tallowpay offers 1";
 
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
@@ -82,10 +82,13 @@ public final class OfferSeals {
         List<TokenKeys.Key> current = accepted.get();
         if (current != keys) {
             keys = current;
-            signers = current.stream()
-                    .map(key -> Hs256.mac(Hs256.mac(key.secret()).doFinal(PURPOSE)))
-                    .toList();
+            signers = current.stream().map(OfferSeals::signerFrom).toList();
         }
         return signers;
+    }
+
+    private static Mac signerFrom(TokenKeys.Key key) {
+        String scope = key.offerScope() == 0 ? "" : " " + key.offerScope();
+        return Hs256.mac(Hs256.mac(key.secret()).doFinal((PURPOSE + scope).getBytes(US_ASCII)));
     }
 }

@@ -11,8 +11,16 @@ import java.util.function.Supplier;
  * @param salt starts the hashes that all gateways must agree on, so it outlives a rotation
  */
 public record TokenKeys(Supplier<List<Key>> accepted, byte[] salt) {
-    /** Its version goes with each call that it admits. */
-    public record Key(int version, byte[] secret) {}
+    /**
+     * Its version goes with each call that it admits.
+     *
+     * @param offerScope unless it is 0, the key's offers hold only where it has the same
+     */
+    public record Key(int version, byte[] secret, long offerScope) {
+        public Key(int version, byte[] secret) {
+            this(version, secret, 0);
+        }
+    }
 
     /** One key, which never changes. */
     public static TokenKeys of(byte[] key) {

@@ -103,7 +103,7 @@ public final class GatewayCode {
                 .sorted(Comparator.comparing(key -> key.getVersion() != ring.getCurrent()))
                 .flatMap(key -> wrapping
                         .unwrap(key.getSecret())
-                        .map(secret -> new TokenKeys.Key(key.getVersion(), secret.toByteArray()))
+                        .map(secret -> new TokenKeys.Key(key.getVersion(), secret.toByteArray(), key.getOfferScope()))
                         .stream())
                 .toList();
     }

@@ -21,7 +21,7 @@ Replicas leave an object in the old place that names the new one. A leader lists
 
 - **Copies.** The manual copies the old place into the new one twice, so a plain object would turn up in the new place too. Its folder is therefore named after the place that it speaks of.
 - **A move back** adds a later object, which names the place itself. Deleting would not do, since the second copy brings the object back. The objects are numbered by place, because a view's version goes back with the machines.
-- **Only a move that a running replica sees** takes a signpost down. With a file to go by, one current disk among old ones would take the rollback for a move back.
+- **A replica takes a signpost down** when it sees the move, or when it starts with a former place in a later view than the last that it ran with. Without the view's version, one current disk among old ones would take the rollback for a move back.
 - **Follow or refuse.** A replica follows signposts only to read the group's mark, so that the loss is named. The old place then counts as down until the topology names the new one. Following for writes too would have put the archive where no topology says.
 
 ## What it cannot show

@@ -29,17 +29,25 @@ final class ArchiveMoves implements AutoCloseable {
 
     private final SegmentArchive archive;
     private final Path file;
+    private final Path itineraryFile;
+    private final long firstSpecVersion;
     /** The place in use, and those that are owed a signpost. */
     private final Set<ArchiveLocation> places = ConcurrentHashMap.newKeySet();
 
     private final Set<ArchiveLocation> beingPointed = ConcurrentHashMap.newKeySet();
     private Optional<ArchiveLocation> present;
     private Set<ArchiveLocation> saved = Set.of();
+    private Itinerary itinerary = Itinerary.NONE;
+    /** The place in use may still have a signpost, and no thread has been started to take it down. */
+    private boolean arrived;
+
     private volatile boolean closed;
 
     ArchiveMoves(SegmentArchive archive, Path file) {
         this.archive = archive;
         this.file = file;
+        itineraryFile = file.resolveSibling("archive-itinerary");
+        firstSpecVersion = archive.specVersion();
         present = location();
     }
 
@@ -60,9 +68,12 @@ final class ArchiveMoves implements AutoCloseable {
     private void run() {
         load();
         present.ifPresent(places::add);
+        arrived = present.filter(place -> itinerary.isMoveBack(place, firstSpecVersion))
+                .isPresent();
         try {
             while (!closed) {
-                location().ifPresent(this::follow);
+                long specVersion = archive.specVersion();
+                location().ifPresent(now -> follow(now, specVersion));
                 Thread.sleep(LOOK_EVERY);
             }
         } catch (InterruptedException e) {
@@ -70,10 +81,9 @@ final class ArchiveMoves implements AutoCloseable {
         }
     }
 
-    private void follow(ArchiveLocation now) {
+    private void follow(ArchiveLocation now, long specVersion) {
         archive.leaveFormerPlace();
-        // Only a move that this run has seen takes a signpost down. The file and the view may be from different times.
-        boolean arrived = present.filter(before -> !before.placeName().equals(now.placeName()))
+        arrived |= present.filter(before -> !before.placeName().equals(now.placeName()))
                 .isPresent();
         present = Optional.of(now);
         places.add(now);
@@ -82,7 +92,12 @@ final class ArchiveMoves implements AutoCloseable {
         for (ArchiveLocation place : places) {
             if ((arrived || !place.equals(now)) && beingPointed.add(place)) {
                 Thread.ofPlatform().name("archive-signpost").daemon().start(() -> point(place));
+                arrived &= !place.equals(now);
             }
+        }
+        // Not before the signpost is down, so that a restart finds the move again.
+        if (!arrived && !beingPointed.contains(now)) {
+            save(itinerary.then(now, specVersion));
         }
     }
 
@@ -126,8 +141,21 @@ final class ArchiveMoves implements AutoCloseable {
                         .forEach(places::add);
                 saved = Set.copyOf(places);
             }
+            itinerary = Itinerary.read(itineraryFile);
         } catch (IOException | IllegalArgumentException e) {
             LOG.log(Level.WARNING, "Cannot read the archive''s former places in {0}: {1}", file, e.getMessage());
+        }
+    }
+
+    private synchronized void save(Itinerary next) {
+        if (closed || next.equals(itinerary)) {
+            return;
+        }
+        try {
+            next.write(itineraryFile);
+            itinerary = next;
+        } catch (IOException e) {
+            LOG.log(Level.DEBUG, "The archive's itinerary will be saved later", e);
         }
     }
 

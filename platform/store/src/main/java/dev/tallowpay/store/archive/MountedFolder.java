@@ -116,14 +116,34 @@ public final class MountedFolder implements ObjectStore {
         if (own.isOnlyHost()) {
             return;
         }
-        String hosts = sign + "-on";
-        String name = Sha256.of(own.host().getBytes(UTF_8));
-        store.putOnce(hosts + "/" + name, new byte[0]);
-        if (store.list(hosts, "", Integer.MAX_VALUE).stream()
+        String name = leaveName(own);
+        if (store.list(hostsFolder(), "", Integer.MAX_VALUE).stream()
                 .noneMatch(other -> other.length() == name.length() && !other.equals(name))) {
             throw new IOException(
                     "no other host has seen this archive's folder, so its share may not be mounted here. If it is, and the others are lost, create "
                             + signFile);
+        }
+    }
+
+    private String leaveName(Viewpoint own) throws IOException {
+        String name = Sha256.of(own.host().getBytes(UTF_8));
+        store.putOnce(hostsFolder() + "/" + name, new byte[0]);
+        return name;
+    }
+
+    private String hostsFolder() {
+        return sign + "-on";
+    }
+
+    /** A replica that leaves the signing to others may still be the second host that they wait for. */
+    private void vouch() {
+        Viewpoint own = viewpoint.get();
+        try {
+            if (!own.isOnlyHost()) {
+                leaveName(own);
+            }
+        } catch (IOException notWritable) {
+            // The missing sign is what the caller hears of.
         }
     }
 
@@ -178,7 +198,10 @@ public final class MountedFolder implements ObjectStore {
 
     private ObjectStore mounted() throws IOException {
         signOnce();
-        require(signFile);
+        if (Files.notExists(signFile)) {
+            vouch();
+            require(signFile);
+        }
         return store;
     }
 

@@ -40,6 +40,7 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
     private final long cluster;
     private final int group;
     private final Supplier<Optional<ArchiveSettings>> settings;
+    private final Supplier<Viewpoint> viewpoint;
     private final Function<ArchiveLocation, ObjectStore> opener;
     private final Counter operations;
     private volatile long warnedAt = System.nanoTime() - WARN_EVERY_NANOS;
@@ -55,6 +56,7 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
                 replica.seat().cluster(),
                 replica.seat().shard(),
                 settings,
+                viewpoint,
                 location -> MountedFolder.open(location, replica, viewpoint),
                 metrics);
     }
@@ -65,6 +67,17 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
             Supplier<Optional<ArchiveSettings>> settings,
             Function<ArchiveLocation, ObjectStore> opener,
             PrometheusRegistry metrics) {
+        this(cluster, group, settings, () -> Viewpoint.ONLY_HOST, opener, metrics);
+    }
+
+    private SegmentArchive(
+            long cluster,
+            int group,
+            Supplier<Optional<ArchiveSettings>> settings,
+            Supplier<Viewpoint> viewpoint,
+            Function<ArchiveLocation, ObjectStore> opener,
+            PrometheusRegistry metrics) {
+        this.viewpoint = viewpoint;
         this.cluster = cluster;
         this.group = group;
         this.settings = settings;
@@ -83,6 +96,10 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
 
     public Optional<ArchiveSettings> settings() {
         return settings.get();
+    }
+
+    long specVersion() {
+        return viewpoint.get().specVersion();
     }
 
     /** For an empty replica of a cluster that has run. What it sees first may be a bare mount point. */

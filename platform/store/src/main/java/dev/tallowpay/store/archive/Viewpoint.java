@@ -9,9 +9,10 @@ import dev.tallowpay.control.wire.Tier;
  * From where a replica sees the archive.
  *
  * @param isOnlyHost no other host runs a store node
+ * @param specVersion of its view
  */
-public record Viewpoint(String host, boolean isOnlyHost) {
-    public static final Viewpoint ONLY_HOST = new Viewpoint("", true);
+public record Viewpoint(String host, boolean isOnlyHost, long specVersion) {
+    public static final Viewpoint ONLY_HOST = new Viewpoint("", true, 0);
 
     public static Viewpoint of(ClusterState view, String host) {
         return new Viewpoint(
@@ -20,6 +21,7 @@ public record Viewpoint(String host, boolean isOnlyHost) {
                         .nodes(Tier.STORE).stream()
                                 .filter(Cluster::shouldRun)
                                 .map(Node::getHost)
-                                .allMatch(host::equals));
+                                .allMatch(host::equals),
+                view.getSpecVersion());
     }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchiveMovesTest {
     @TempDir
     Path dir;
+
+    private final AtomicLong specVersion = new AtomicLong();
 
     /** A named pipe that nobody writes hangs its reader in the kernel, as a share without its server does. */
     @Test
@@ -113,6 +116,38 @@ class ArchiveMovesTest {
         }
     }
 
+    @Test
+    void aMoveBackWhileTheReplicaIsDownTakesTheSignpostDownToo() throws IOException {
+        moveFromAToB();
+
+        try (var replica = new Replica("replica", "a")) {
+            eventually(() -> replica.hasLeft("b") && !replica.hasLeft("a"));
+        }
+    }
+
+    @Test
+    void aViewThatHasGoneBackIsNoMoveBack() throws IOException {
+        moveFromAToB();
+        specVersion.set(0);
+
+        try (var replica = new Replica("replica", "a")) {
+            replica.awaitSettledIn("a");
+            assertThat(replica.hasLeft("a")).isTrue();
+            eventually(() -> replica.hasLeft("b"));
+        }
+    }
+
+    private void moveFromAToB() throws IOException {
+        try (var replica = new Replica("replica", "a")) {
+            replica.marks.add(mark(1));
+            replica.awaitSettledIn("a");
+            replica.moveTo("b");
+            replica.marks.add(mark(2));
+            replica.awaitSettledIn("b");
+            eventually(() -> replica.hasLeft("a"));
+        }
+    }
+
     private static LogPosition mark(long index) {
         return LogPosition.newBuilder().setTerm(1).setIndex(index).build();
     }
@@ -133,7 +168,8 @@ class ArchiveMovesTest {
             moveTo(place);
             var folder = new DataFolder(Files.createDirectories(dir.resolve(name)), new Seat(1, 0, 0));
             places = folder.dir().resolve("places");
-            archive = new SegmentArchive(folder, () -> settings, () -> Viewpoint.ONLY_HOST, new PrometheusRegistry());
+            archive = new SegmentArchive(
+                    folder, () -> settings, () -> new Viewpoint("", true, specVersion.get()), new PrometheusRegistry());
             marks = new MarkArchive(archive);
             moves = new ArchiveMoves(archive, places);
             moves.start();
@@ -142,6 +178,16 @@ class ArchiveMovesTest {
         void moveTo(String place) throws IOException {
             settings = Optional.of(
                     new ArchiveSettings(ArchiveLocation.of(Files.createDirectories(dir.resolve(place))), 0));
+            specVersion.incrementAndGet();
+        }
+
+        void awaitSettledIn(String place) {
+            String name = ArchiveLocation.of(dir.resolve(place)).placeName();
+            eventually(() -> {
+                Itinerary saved = Itinerary.read(places.resolveSibling("archive-itinerary"));
+                return saved.specVersion() == specVersion.get()
+                        && saved.placeNames().getLast().equals(name);
+            });
         }
 
         boolean hasLeft(String place) throws IOException {

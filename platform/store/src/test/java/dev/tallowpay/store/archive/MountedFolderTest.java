@@ -66,6 +66,20 @@ class MountedFolderTest {
     }
 
     @Test
+    void aNewReplicaIsASecondHostButNeverSigns() throws IOException {
+        Path share = Files.createDirectory(dir.resolve("share"));
+        MountedFolder b = (MountedFolder) openOn("b", share);
+        MountedFolder c = (MountedFolder) openOn("c", share);
+        b.leaveSigningToOthers();
+        c.leaveSigningToOthers();
+
+        assertThatThrownBy(b::getToKnow).hasMessageContaining("not mounted");
+        assertThatThrownBy(c::getToKnow).hasMessageContaining("not mounted");
+        assertThat(openOn("a", share).putOnce("a/b", CONTENTS)).isTrue();
+        assertThat(b.putOnce("a/c", CONTENTS)).isTrue();
+    }
+
+    @Test
     void aNewReplicaLeavesABareMountPointAlone() throws IOException {
         Files.move(mount, dir.resolve("share"));
         Files.createDirectory(mount);
@@ -98,7 +112,7 @@ class MountedFolderTest {
 
     private ObjectStore openOn(String host, Path archive) throws IOException {
         var folder = new DataFolder(Files.createTempDirectory(dir, host), new Seat(1, 0, 0));
-        return MountedFolder.open(ArchiveLocation.of(archive), folder, () -> new Viewpoint(host, false));
+        return MountedFolder.open(ArchiveLocation.of(archive), folder, () -> new Viewpoint(host, false, 0));
     }
 
     private SegmentArchive start(Path archive) {

@@ -9,3 +9,5 @@
 **Fix.** The merchant gets the refund back, with its key. If its balance no longer covers it, the refund is listed as unsettled instead.
 
 **Tests.** `AfterALossTest.aRefundThatOnlyItsMerchantHasLostIsNotPaidAgain`.
+
+A model-run outside test then showed refunds being declined before the lost captures that had paid for them were back (`losses-refund-restored-before-its-cover`). They are now offered again at the end. Only that script tests it.

@@ -2,9 +2,11 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.KeyState;
 import dev.tallowpay.domain.OrderRef;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Decline;
@@ -161,6 +163,24 @@ class AfterALossTest extends Shop {
                         .getStatus()
                         .getState())
                 .containsOnly(OrderStatus.State.PAID);
+    }
+
+    @Test
+    void aFunderGetsALostFundingBackWithItsKey() throws IOException {
+        String funder = world.subjectOn(0, "operator:bank");
+        String order = cardOrder(world.subjectOn(1, "shopper:b"));
+        Shard.Rollback copy = shoppers.copyTo(folder.resolve("copy"));
+        Response first = world.ask(Calls.fund(funder, "f", order));
+        settle();
+        copy.run();
+        AcceptedLosses.accept(world, shoppers);
+        assertThat(rejection(Calls.close(funder, "f"))).isEqualTo(Rejection.Reason.HISTORY_LOST);
+        assertThat(AcceptedLosses.reconcile(world, folder)).isEmpty();
+
+        assertThat(world.ask(Calls.close(funder, "f")).getKeyState()).isEqualTo(KeyState.KEY_STATE_APPLIED);
+        assertThat(world.ask(Calls.fund(funder, "f", order)))
+                .isEqualTo(first.toBuilder().setReplayed(true).build());
+        assertThat(world.balance(funder)).isEqualTo(-100);
     }
 
     private long completeThroughMs() {

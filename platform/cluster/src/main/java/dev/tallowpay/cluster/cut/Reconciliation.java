@@ -51,6 +51,7 @@ final class Reconciliation {
     private final OrderNames orders;
     private final Consumer<String> report;
     private final Map<Party.RoleCase, Long> restored = new EnumMap<>(Party.RoleCase.class);
+    private final List<Map.Entry<OrderRepair, OrderEntry>> declined = new ArrayList<>();
 
     /** @param giveUp do without the search if history cannot be read */
     Reconciliation(Cluster cluster, boolean giveUp, OrderNames orders, Consumer<String> report) {
@@ -121,6 +122,7 @@ final class Reconciliation {
                 return new BitSet();
             }
             matching.repair(entries, repairs -> make(repairs, unsettled));
+            offerAgain(unsettled);
             return matching.seconds();
         } finally {
             Files.deleteIfExists(entries);
@@ -143,7 +145,7 @@ final class Reconciliation {
         for (OrderRepair repair : repairs) {
             for (OrderEntry entry : repair.restored()) {
                 if (!restore(groups, placement.shardOf(Names.subject(entry.getOwner())), entry)) {
-                    unsettled.add(repair, entry);
+                    declined.add(Map.entry(repair, entry));
                 }
             }
             if (repair.hasLostItsPayment()) {
@@ -171,6 +173,19 @@ final class Reconciliation {
                                 .build());
             }
         }
+    }
+
+    /** A refund may have been paid with the money of other orders, whose captures have come back since. */
+    private void offerAgain(UnsettledOrders unsettled) throws IOException {
+        Groups groups = new Groups(cluster);
+        Placement placement = Placement.of(cluster.slotTable());
+        for (Map.Entry<OrderRepair, OrderEntry> lost : declined) {
+            OrderEntry entry = lost.getValue();
+            if (!restore(groups, placement.shardOf(Names.subject(entry.getOwner())), entry)) {
+                unsettled.add(lost.getKey(), entry);
+            }
+        }
+        declined.clear();
     }
 
     /** Returns whether its owner has it. A sale that the loss has put on its way again must arrive before its end. */

@@ -19,6 +19,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.RestoreHold;
+import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.requests.Answers;
@@ -46,6 +47,11 @@ record RestoredEntries(Keys keys, Holds holds, Recounts recounts) {
         }
         if (!lost.getOwner().hasMerchant() || entry.getKind() == Entry.Kind.ORDER) {
             deliver(lost.getOwner(), entry);
+            if (lost.getOwner().hasOperator()) {
+                Recall.ownKeyOf(lost)
+                        .ifPresent(
+                                key -> refer(owner.key(), key, entry.getStatus().getMerchant(), sealed));
+            }
             return Answers.APPLIED;
         }
         if (order.sale() == null) {
@@ -78,6 +84,17 @@ record RestoredEntries(Keys keys, Holds holds, Recounts recounts) {
             recounts.undoFor(notice.owner(), entry);
         }
         holds.notices().take(notice);
+    }
+
+    /** Without its referral, a funding's key could be closed as not applied. */
+    private void refer(byte[] funder, Key key, String merchant, Recalled sealed) {
+        byte[] serial = Names.serial(key.getText()).toByteArray();
+        if (keys.find(funder, serial, sealed) == null) {
+            SettledKey.Builder referral = SettledKey.newBuilder()
+                    .setKey(key)
+                    .setApplied(Applied.newBuilder().setReferredTo(merchant));
+            holds.notices().postings().recent().addKey(funder, serial, referral.build());
+        }
     }
 
     /** Only the status tells the fee's share. A merchant who has spent the money since is not overdrawn. */

@@ -124,10 +124,10 @@ public final class Writes {
                 .build();
     }
 
-    /** Whether it is about a refund, or any key of a merchant, that the reconciliation of a loss may restore. */
+    /** Whether it is about a refund, or any key of a merchant or an operator, that the reconciliation of a loss may restore. */
     private boolean mayYetComeBack(byte[] owner, Write write, SealedOrder order) {
         if (write.hasCloseKey()) {
-            return write.getOwner().hasMerchant() && losses.isUnreconciled(owner);
+            return !write.getOwner().hasShopper() && losses.isUnreconciled(owner);
         }
         Event sale = write.hasRefund() ? order.sale() : null;
         return sale != null && losses.leaveInDoubt(owner, sale.getEntry().getTimeMs());

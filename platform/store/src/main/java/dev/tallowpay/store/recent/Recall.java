@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderStep;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Event;
@@ -26,6 +27,7 @@ import dev.tallowpay.store.table.StorageKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Searches sealed history for what a command needs. Any thread may, and none waits: it throws {@link NotInMemory}. */
@@ -59,13 +61,12 @@ public record Recall(History history) {
         }
         if (command.getReconcile().hasRestore()) {
             OrderEntry lost = RequestChecks.check(command.getReconcile().getRestore());
-            Key key = lost.getEntry().getStatus().getKey();
             Recalled order = order(lost.getOwner(), orderOf(lost));
-            return key.hasText() && lost.getOwner().hasMerchant()
-                    ? order.toBuilder()
+            return ownKeyOf(lost)
+                    .map(key -> order.toBuilder()
                             .mergeFrom(key(lost.getOwner(), key.getText()))
-                            .build()
-                    : order;
+                            .build())
+                    .orElse(order);
         }
         if (!command.hasWrite()) {
             return Recalled.getDefaultInstance();
@@ -104,6 +105,17 @@ public record Recall(History history) {
 
     public static OrderId orderOf(RestoreHold hold) {
         return requireNonNull(SealedOrder.orderOf(SaleLines.partyOf(hold), hold.getEntry()));
+    }
+
+    /** The key under which the entry's owner has asked for that step, if it has. A funder's is the one that it has referred. */
+    public static Optional<Key> ownKeyOf(OrderEntry side) {
+        Key key = side.getEntry().getStatus().getKey();
+        if (side.getOwner().hasMerchant()) {
+            return Optional.of(key).filter(Key::hasText);
+        }
+        return Referrals.originOf(key.getText())
+                .filter(origin -> side.getOwner().equals(Names.operator(origin.operator())))
+                .map(origin -> key.toBuilder().setText(Names.text(origin.key())).build());
     }
 
     public static OrderId orderOf(OrderEntry entry) {

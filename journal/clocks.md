@@ -13,6 +13,7 @@
 - **Wrong guess:** that the same would do for tokens. A token's date meets an outside clock, and a model-run check showed one slow shard answering 201 to revocations that ended nothing. So a revocation is dated by the median of all shards, with the gateway to break a tie, unless the gateway and the operator's own token both show that to be behind. A token is ahead only if the gateway and its shard agree.
 - An unfunded order expires as a hold does, by its merchant's time. Its end is moved by as much as the shopper's shard is ahead.
 - A replica takes a step only after 10.5 s. So a short one ends no hold and misdates nothing, and a true one is in force within 15 s. A steady clock that leaps while the wall clock goes on is no step.
+- Until then a step forward may as well be the end of a pause that the steady clocks left out. So the leader logs nothing that the difference would decide for good: no revocation, and no offer that ends within the step. They get 503.
 - The group's clock is what a majority of all voters have reached. The median of those that had been heard let two wrong clocks of five win at a start.
 
 ## What cannot be had

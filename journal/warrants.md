@@ -54,7 +54,7 @@ The copy has an age for each slot. A read's answer is given if the copy is under
 - **It goes by way of a ledger.** The first plan had pricing ask the shard. But a gateway cannot choose its pricing node, and one that is cut from the store still serves reads through ledgers.
 - **Prices fail open,** at a gateway that has known the slot. Otherwise a shard's outage would stop its shoppers' quotes, and an operator's shard all offers. A quote shows nothing of an account, and an offer of a revoked token cannot pay.
 - **Any shard speaks for an operator,** since all have its revocation before the 201. The first version lacked this, and a model-run check found the whole feed stopping with its reader's shard.
-- The age is by the gateway's steady clock. If a virtual machine's clock stops with it, reads pass until the next answer from pricing, about a second. Writes do not.
+- The age is by the gateway's steady clock, which can stop with a virtual machine. So after its wall clock has jumped forward, a gateway vouches for nobody for 3 s.
 
 ## A token that is dated ahead
 

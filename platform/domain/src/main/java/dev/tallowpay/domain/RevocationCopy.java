@@ -129,7 +129,8 @@ public final class RevocationCopy {
             return true;
         }
         int slot = Placement.slotOf(subject);
-        if (!isFresh(slot, atMostAgo, now) && !isOperatorUnlisted(subject, issuedAtS, atMostAgo, now)) {
+        if (clocks.mayHaveMissedTime(now)
+                || !(isFresh(slot, atMostAgo, now) || isOperatorUnlisted(subject, issuedAtS, atMostAgo, now))) {
             return false;
         }
         RevocationList list = lists.get(slot);

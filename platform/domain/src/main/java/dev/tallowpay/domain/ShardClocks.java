@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the shards take the time to be. A gateway dates an offer by the clock that will judge it. A token's date meets its issuer's
@@ -20,7 +21,17 @@ public final class ShardClocks {
     /** What is known of a shard's clock is behind by less. */
     private static final long LAG_S = 5;
 
+    private static final long LEAST_JUMP_MS = 1_000;
+
+    /** An answer that was on its way in a pause is as old as the pause. Later ones come within this. */
+    private static final long AFTER_A_JUMP_NANOS = 3_000_000_000L;
+
     private final LongSupplier own;
+
+    /** This machine's clock less the steady one, at the last answer. */
+    private volatile long ownOffset = UNHEARD;
+
+    private volatile @Nullable Long jumpedAt;
 
     /** Each is a shard's clock less the steady one. */
     private final AtomicLongArray offsets = new AtomicLongArray(Placement.SLOTS);
@@ -52,14 +63,24 @@ public final class ShardClocks {
     }
 
     /**
-     * By which to date a revocation, or 0 if no shard has been heard. It is this machine's time if that and the operator's token
+     * By which to date a revocation, or 0 to leave that to the store. It is this machine's time if that and the operator's token
      * both show the shards to be behind.
      */
     public long revokingMillis(long operatorsIssuedS, long nowNanos) {
-        long agreed = agreedMillis(nowNanos);
+        long agreed = mayHaveMissedTime(nowNanos) ? 0 : agreedMillis(nowNanos);
         long here = own.getAsLong();
         boolean behind = operatorsIssuedS > agreed / 1_000 + LAG_S && operatorsIssuedS <= here / 1_000 + LAG_S;
         return agreed != 0 && behind ? here : agreed;
+    }
+
+    /** A virtual machine's steady clock can leave a pause out, so that all it has heard seems recent. Its wall clock then jumps. */
+    boolean mayHaveMissedTime(long nowNanos) {
+        Long at = jumpedAt;
+        return hasJumped(nowNanos) || (at != null && nowNanos - at < AFTER_A_JUMP_NANOS);
+    }
+
+    private boolean hasJumped(long nowNanos) {
+        return ownOffset != UNHEARD && own.getAsLong() - NANOSECONDS.toMillis(nowNanos) - ownOffset > LEAST_JUMP_MS;
     }
 
     private long agreedMillis(long nowNanos) {
@@ -74,6 +95,10 @@ public final class ShardClocks {
 
     /** Takes the median of these shards' clocks. This machine's breaks a tie. */
     void agreeOn(Collection<Long> clocksMs, long nowNanos) {
+        if (hasJumped(nowNanos)) {
+            jumpedAt = nowNanos;
+        }
+        ownOffset = own.getAsLong() - NANOSECONDS.toMillis(nowNanos);
         if (!clocksMs.isEmpty()) {
             LongStream tieBreaker = clocksMs.size() % 2 == 0 ? LongStream.of(own.getAsLong()) : LongStream.empty();
             long[] all = LongStream.concat(clocksMs.stream().mapToLong(Long::longValue), tieBreaker)

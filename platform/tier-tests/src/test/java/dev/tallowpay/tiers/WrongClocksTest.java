@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.v4.Decline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +52,7 @@ class WrongClocksTest extends Till {
     @CsvSource({"-600,0,0", "600,0,0", "0,-600,0", "0,600,0", "0,0,-600", "0,0,600", "-600,-600,0"})
     void aRevocationEndsJustTheEarlierTokensWhileAClockIsWrong(long firstS, long secondS, long gatewaysS) {
         gateway.clockAheadMs = gatewaysS * 1_000;
+        world.time.pass(Duration.ofSeconds(3));
         setClocks(firstS, secondS);
         for (String subject : shoppers) {
             long beforeS = nowS();
@@ -63,6 +65,18 @@ class WrongClocksTest extends Till {
             assertThat(gateway.judge(subject, beforeS)).isEqualTo(Finding.REVOKED);
             assertThat(gateway.judge(subject, afterS)).isEqualTo(Finding.GOOD);
         }
+    }
+
+    @Test
+    void aGatewayWhoseSteadyClockHasLeftOutAPauseDatesNoRevocationAndVouchesForNobody() {
+        setClocks(0, 0);
+        gateway.clockAheadMs = 35_000;
+        world.shards.forEach(shard -> shard.clockAheadMs = 35_000);
+        long inThePauseS = nowS() + 30;
+
+        assertThat(gateway.vouchesFor(shopper, inThePauseS)).isFalse();
+        World.answer(world.attemptAndAwaitCredit(gateway.dated(revocation(shopper))));
+        assertThat(rejection(purchase(shopper, inThePauseS))).isEqualTo(Rejection.Reason.TOKEN_REVOKED);
     }
 
     private void setClocks(long firstS, long secondS) {

@@ -2,7 +2,10 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.requests.InvalidRequest;
+import dev.tallowpay.store.requests.RequestChecks;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wall clock that a leader logs. A group's time never goes back, so one clock that is far ahead would expire every
@@ -22,12 +26,25 @@ final class GroupClock {
     /** A time that is ahead of the clocks passes so many times slower. Holds and reservations still end, and the clocks catch up. */
     private static final int SLOWING = 2;
 
+    /** Gateways hear of a clock within this. */
+    private static final long SETTLING_MILLIS = 3_000;
+
+    /** @param offset its wall clock, less the steady clock */
+    private record Heard(long offset, long pending, long ownPendingThen) {
+        /** It may have shared a step that this replica has seen since. */
+        long stepBeside(long ownPending) {
+            return pending + Math.max(0, ownPending - ownPendingThen);
+        }
+    }
+
     private final SteadiedClock own;
     private final Supplier<List<Integer>> voters;
     private final LongSupplier groupTime;
 
-    /** Each replica's wall clock, less the steady clock. It is kept for good, since a leader that wakes has no newer word. */
-    private final Map<Integer, Long> offsets = new HashMap<>();
+    /** By replica. It is kept for good, since a leader that wakes has no newer word. */
+    private final Map<Integer, Heard> heard = new HashMap<>();
+
+    private @Nullable Long doubtedAt;
 
     /** The most that the group's time has been, less the slowed steady clock. */
     private long groupOffset = Long.MIN_VALUE;
@@ -38,25 +55,59 @@ final class GroupClock {
         this.groupTime = groupTime;
     }
 
-    /** Takes what another replica's wall clock has just shown. */
-    void hear(int replica, long millis) {
+    /** Takes what another replica's wall clock has just shown, and the step forward that it has yet to take. */
+    void hear(int replica, long millis, long pendingMillis) {
         own.millis();
-        offsets.put(replica, millis - steadyMillis());
+        heard.put(replica, new Heard(millis - steadyMillis(), pendingMillis, own.pendingMillis()));
+        doubtMillis();
+    }
+
+    /**
+     * By how much the time may be later than {@link #agreedMillis}. A step that most voters have just seen may be a wrong clock, or
+     * the end of a pause that their steady clocks left out.
+     */
+    long doubtMillis() {
+        long doubt = reached(true) - reached(false);
+        if (doubt <= NEAR_MILLIS) {
+            return 0;
+        }
+        doubtedAt = steadyMillis();
+        return doubt;
+    }
+
+    /** Whether there has been no doubt for so long that gateways know the clock too. */
+    boolean isSettled() {
+        return doubtMillis() == 0 && (doubtedAt == null || steadyMillis() - doubtedAt > SETTLING_MILLIS);
     }
 
     /** Whether it has heard so many voters that a minority of wrong clocks cannot put it ahead. */
     boolean isKnown() {
         List<Integer> all = voters.get();
-        int heard = 1;
+        int known = 1;
         for (Integer voter : all) {
-            heard += offsets.containsKey(voter) ? 1 : 0;
+            known += heard.containsKey(voter) ? 1 : 0;
         }
-        return heard >= majorityOf(all);
+        return known >= majorityOf(all);
     }
 
     /** What this replica tells the others. */
     long ownMillis() {
         return own.millis();
+    }
+
+    long ownPendingMillis() {
+        return own.pendingMillis();
+    }
+
+    /** While the clock is not {@linkplain #isSettled settled}: whether the doubt could decide the command for good. */
+    boolean mustWait(byte[] command) {
+        try {
+            Write write = RequestChecks.parse(command).getCommand().getWrite();
+            long leftMs = write.getCheckout().getTerms().getExpiresMs() - agreedMillis();
+            return write.hasRevoke() || (leftMs > 0 && leftMs <= doubtMillis());
+        } catch (InvalidRequest _) {
+            return false;
+        }
     }
 
     /** Dates an entry. Offers and revocations go by the clocks themselves, so it also says how far they are behind. */
@@ -75,21 +126,26 @@ final class GroupClock {
 
     long agreedMillis() {
         long now = ownMillis();
+        long reached = reached(false);
+        return Math.abs(now - reached) <= NEAR_MILLIS ? now : reached;
+    }
+
+    /** The latest time that a majority's clocks show. One that is unheard counts as the earliest, since that mends itself. */
+    private long reached(boolean withSteps) {
+        long now = ownMillis();
         long steadyNow = steadyMillis();
         List<Integer> all = voters.get();
         long[] clocks = new long[1 + all.size()];
         int count = 0;
-        clocks[count++] = now;
+        clocks[count++] = now + (withSteps ? own.pendingMillis() : 0);
         for (Integer voter : all) {
-            Long offset = offsets.get(voter);
-            if (offset != null) {
-                clocks[count++] = steadyNow + offset;
+            Heard other = heard.get(voter);
+            if (other != null) {
+                clocks[count++] = steadyNow + other.offset + (withSteps ? other.stepBeside(own.pendingMillis()) : 0);
             }
         }
         Arrays.sort(clocks, 0, count);
-        // One that is unheard counts as the earliest: a time that is behind mends itself.
-        long reached = clocks[Math.max(0, count - majorityOf(all))];
-        return Math.abs(now - reached) <= NEAR_MILLIS ? now : reached;
+        return clocks[Math.max(0, count - majorityOf(all))];
     }
 
     private static int majorityOf(List<Integer> all) {

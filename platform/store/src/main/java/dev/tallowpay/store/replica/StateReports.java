@@ -39,6 +39,7 @@ final class StateReports {
         peers.sendToAll(Message.newBuilder()
                 .setStateReport(own.toBuilder()
                         .setClockMs(groupClock.ownMillis())
+                        .setClockStepMs(groupClock.ownPendingMillis())
                         .setBackupLagMs(backupLag.get().toMillis())
                         .setShippedIndex(backupLag.shippedIndex())
                         .build()
@@ -49,7 +50,7 @@ final class StateReports {
     void hear(int from, ByteString report) {
         StateReport said = InPlace.parse(StateReport.parser(), report);
         heard.put(from, new Heard(said, clock.nanos()));
-        groupClock.hear(from, said.getClockMs());
+        groupClock.hear(from, said.getClockMs(), said.getClockStepMs());
         if (raft.following().equals(OptionalInt.of(from))) {
             backupLag.set(Duration.ofMillis(said.getBackupLagMs()));
             backupLag.setShippedIndex(said.hasShippedIndex() ? said.getShippedIndex() : raft.commitIndex());

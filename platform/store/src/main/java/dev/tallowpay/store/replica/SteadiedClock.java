@@ -36,6 +36,11 @@ final class SteadiedClock {
         return steady.getAsLong() - leapt;
     }
 
+    /** The step forward that the last reading has left out, or 0. */
+    long pendingMillis() {
+        return Math.max(0, latest - trusted);
+    }
+
     long millis() {
         long shown = wall.getAsLong();
         long offset = shown - pacedMillis();

@@ -9,7 +9,9 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.format.FormatGate;
+import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.Prepared;
 import java.util.ArrayDeque;
@@ -26,6 +28,9 @@ final class Writes {
 
     /** More would not make a slow disk faster, and would leave more writes unknown when a leader fails. */
     static final int MAX_UNCOMMITTED_ENTRIES = 4;
+
+    /** A refusal would hold back the shard's other callers. This one's gets 503. */
+    private static final Reply NOT_NOW = Reply.Answer.of(Answers.rejected(Rejection.Reason.PRICES_UNAVAILABLE));
 
     private record Proposal(long index, long term, List<Request> requests) {}
 
@@ -73,9 +78,9 @@ final class Writes {
         }
     }
 
-    /** What the next entry would say of the clocks. */
+    /** What the next entry would say of the clocks; 0 while that is in doubt. */
     long clockMillis() {
-        return wallClock.agreedMillis();
+        return wallClock.doubtMillis() == 0 ? wallClock.agreedMillis() : 0;
     }
 
     /** Whether waiting longer would not make the next entry any larger. */
@@ -108,6 +113,7 @@ final class Writes {
         Fence fence = new Fence(clock, wallClock.date(gate.newBatch()));
         List<Request> requests = new ArrayList<>();
         RecordRun run = new RecordRun();
+        boolean clockSettled = wallClock.isSettled();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
             Request write = nextWaiting();
             CallContext context = write.call().context();
@@ -118,6 +124,10 @@ final class Writes {
             }
             if (floor.refuses(context)) {
                 backlog.refuse(write, Cause.KEY_RETIRED);
+                continue;
+            }
+            if (!clockSettled && wallClock.mustWait(write.body())) {
+                backlog.reply(write, NOT_NOW);
                 continue;
             }
             node.observer().started(WorkObserver.Work.LOG_APPEND, context, now);

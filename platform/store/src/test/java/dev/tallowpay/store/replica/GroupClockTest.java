@@ -3,8 +3,12 @@ package dev.tallowpay.store.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,8 +31,8 @@ class GroupClockTest {
     })
     void oneWrongClockOfThreeDoesNotCount(long own, long second, long third, long logged) {
         this.own = own;
-        clock.hear(2, second);
-        clock.hear(3, third);
+        clock.hear(2, second, 0);
+        clock.hear(3, third, 0);
 
         assertThat(clock.date(Batch.newBuilder()).getTimeMs()).isEqualTo(logged);
     }
@@ -36,7 +40,7 @@ class GroupClockTest {
     @Test
     void ofTwoThatDifferTheEarlierCounts() {
         own = 9_000_000;
-        clock.hear(2, 50_000);
+        clock.hear(2, 50_000, 0);
 
         assertThat(clock.date(Batch.newBuilder()).getTimeMs()).isEqualTo(50_000);
     }
@@ -44,8 +48,8 @@ class GroupClockTest {
     @Test
     void aLeaderThatWakesStillKnowsThatItsClockIsWrong() {
         own = 9_000_000;
-        clock.hear(2, 50_000);
-        clock.hear(3, 50_000);
+        clock.hear(2, 50_000, 0);
+        clock.hear(3, 50_000, 0);
 
         assertThat(logAfter(60_000)).isEqualTo(110_000);
     }
@@ -97,10 +101,10 @@ class GroupClockTest {
     void twoWrongClocksOfFiveDoNotCountEvenIfFewOthersHaveBeenHeard() {
         voters = List.of(1, 2, 3, 4, 5);
         own = 9_000_000;
-        clock.hear(2, 9_000_000);
+        clock.hear(2, 9_000_000, 0);
         assertThat(clock.isKnown()).isFalse();
 
-        clock.hear(3, 50_000);
+        clock.hear(3, 50_000, 0);
 
         assertThat(clock.isKnown()).isTrue();
         assertThat(logAfter(0)).isEqualTo(50_000);
@@ -109,12 +113,56 @@ class GroupClockTest {
     @Test
     void aLeapOfTheSteadyClockAloneMovesNoTime() {
         own = 50_000;
-        clock.hear(2, 50_000);
-        clock.hear(3, 50_000);
+        clock.hear(2, 50_000, 0);
+        clock.hear(3, 50_000, 0);
         logAfter(0);
         own -= 3_600_000;
 
         assertThat(logAfter(3_601_000)).isEqualTo(51_000);
+    }
+
+    @Test
+    void aPauseThatTheSteadyClocksLeftOutDecidesNoRevocationAndNoOfferThatEndsInIt() {
+        own = 50_000;
+        clock.hear(2, 50_000, 0);
+        clock.hear(3, 50_000, 0);
+        own += 9_000;
+        assertThat(clock.doubtMillis()).isEqualTo(9_000);
+        clock.hear(2, 50_000, 9_000);
+        clock.hear(3, 59_000, 0);
+
+        assertThat(clock.isSettled()).isFalse();
+        assertThat(clock.mustWait(command(Write.newBuilder().setRevoke(Names.shopper("ann")))))
+                .isTrue();
+        assertThat(Stream.of(49_000, 55_000, 60_000).map(endMs -> {
+                    Write.Builder offered = Write.newBuilder();
+                    offered.getCheckoutBuilder().getTermsBuilder().setExpiresMs(endMs);
+                    return clock.mustWait(command(offered));
+                }))
+                .containsExactly(false, true, false);
+
+        passed = 11_000;
+        clock.hear(2, 70_000, 0);
+        assertThat(logAfter(4_000)).isEqualTo(74_000);
+        assertThat(clock.isSettled()).isTrue();
+    }
+
+    @Test
+    void aStepOfTheLeaderAloneIsNoDoubtOnceTheOthersHaveBeenHeard() {
+        own = 50_000;
+        logAfter(0);
+        own += 3_600_000;
+        clock.hear(2, 50_000, 0);
+        clock.hear(3, 50_000, 0);
+
+        assertThat(clock.doubtMillis()).isZero();
+    }
+
+    private static byte[] command(Write.Builder write) {
+        return dev.tallowpay.store.api.v4.Request.newBuilder()
+                .setCommand(Command.newBuilder().setWrite(write))
+                .build()
+                .toByteArray();
     }
 
     private long logAfter(long millis) {

@@ -7,6 +7,7 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.migrate.Migration;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.remote.Departure;
+import dev.tallowpay.cluster.remote.LastUploads;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +24,7 @@ final class DownCommand implements Runnable {
         } else {
             Cluster cluster = dir.open();
             warn(cluster);
-            cluster.down();
+            new LastUploads(cluster).awaitAndStopAll();
         }
     }
 

@@ -318,7 +318,7 @@ public final class Cluster {
     /** Drains and stops every process of this folder. */
     public void down() {
         embedding.ifPresent(Embedding::stopAgent);
-        new Stopping(this).drainAll();
+        new Stopping(this).drainAll(() -> {});
     }
 
     /** Sends SIGKILL to every process of this folder. */

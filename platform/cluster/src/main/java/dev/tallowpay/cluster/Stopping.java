@@ -4,7 +4,6 @@ import dev.tallowpay.cluster.layout.Daemon;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.process.Standbys;
 import dev.tallowpay.cluster.process.StopMarks;
-import dev.tallowpay.cluster.remote.LastUploads;
 import dev.tallowpay.rpc.Tier;
 import java.util.Collection;
 
@@ -41,14 +40,15 @@ public final class Stopping {
         processes.kill(daemons);
     }
 
-    public void drainAll() {
+    /** Runs {@code beforeTheStore} once its callers have stopped. */
+    public void drainAll(Runnable beforeTheStore) {
         processes.terminate(cluster.localAgent().stream().toList());
         Standbys standbys = new Standbys(cluster.folder());
         if (!standbys.isEmpty()) {
             cluster.folder().whileLocked(standbys::dismissAll);
         }
         cluster.reload();
-        drain(cluster.localSlots(), new LastUploads(cluster)::await);
+        drain(cluster.localSlots(), beforeTheStore);
         processes.terminateAll();
     }
 

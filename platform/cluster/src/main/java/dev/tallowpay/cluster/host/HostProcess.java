@@ -12,6 +12,7 @@ import dev.tallowpay.cluster.layout.OwnHosts;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.process.Processes;
 import dev.tallowpay.cluster.process.StopMarks;
+import dev.tallowpay.cluster.remote.LastUploads;
 import dev.tallowpay.cluster.remote.Neighbours;
 import dev.tallowpay.cluster.start.Startup;
 import dev.tallowpay.control.admin.NoAnswerException;
@@ -175,7 +176,7 @@ public final class HostProcess {
     private void stop(LogRelay logs) {
         stopping = true;
         if (folder.initialised()) {
-            Cluster.open(folder.dir()).asHost(name).down();
+            new LastUploads(Cluster.open(folder.dir()).asHost(name)).awaitAndStopAll();
         }
         folder.whileLocked(() -> {
             new Processes(folder).terminateAll();

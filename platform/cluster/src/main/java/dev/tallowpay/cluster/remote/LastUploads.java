@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster.remote;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Stopping;
 import dev.tallowpay.cluster.error.ClusterException;
 import dev.tallowpay.cluster.error.InputException;
 import dev.tallowpay.cluster.layout.Slot;
@@ -13,7 +14,12 @@ import java.util.List;
 
 /** Gives the groups that have a replica here the time to finish their continuous backup. Nothing may keep the nodes from stopping. */
 public record LastUploads(Cluster cluster) {
-    public void await() {
+    /** Stops all of this machine's processes. */
+    public void awaitAndStopAll() {
+        new Stopping(cluster).drainAll(this::await);
+    }
+
+    private void await() {
         try {
             List<Integer> groups = Departure.runningReplicas(cluster, cluster.localSlots()).stream()
                     .map(Slot::group)

@@ -64,6 +64,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*
 - [A woken gateway](woken-gateway.md): what it does with a backlog.
 - [A starved gateway](starved-gateway.md): a flood on half a core.
+- [Warrants: the store decides whose token still holds](warrants.md)
 
 ## The library and the client
 
@@ -75,6 +76,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A silent gateway](silent-gateway.md): the survey, and the spread of returns. *Partly superseded by [the return account](return-account.md).*
 - [Closed connections](closed-connections.md): they are no silence.
 - [The JavaScript client](javascript-client.md): what `fetch` allows, money, and reloads.
+- [Who finishes a card payment](marketplace-cards.md)
 
 ## Pricing, the ledger and links
 
@@ -107,6 +109,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Leader failure](leader-failure.md): replacing a leader only when it helps.
 - [Round spacing](round-spacing.md): batching by load. *Partly superseded by [batching](batching.md).*
 - [Batching](batching.md): following how short CPU is, and cheaper syncs.
+- [Disputes](disputes.md)
 
 ## Stored state
 
@@ -142,6 +145,9 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Records in the log](logged-records.md): what format 7 saves each replica, and why credits are packed at their destination.
 - [One record for every movement of money](flat-posting.md): a third off applying, and five wrong guesses.
 - [The feed of all orders](feed.md): a cursor of slots and times, with nothing stored.
+- [Bounds in bytes](bounds-in-bytes.md)
+- [Offers, revocations and wrong clocks](clocks.md)
+- [Storing losses](losses.md)
 
 ## Operation
 
@@ -168,6 +174,9 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Catching up from the archive](catching-up-from-the-archive.md)
 - [Abandoned writes](abandoned-writes.md)
 - [When an issuer's removal has ended](issuer-removals.md)
+- [The operator's guards go by commits](guards.md)
+- [Telling a later view from a given-up one](kept-views.md)
+- [Moves of the archive](moves-of-the-archive.md)
 
 ## JVMs and cold starts
 

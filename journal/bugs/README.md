@@ -85,6 +85,12 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A flood of calls costs the leader an election](store-flood-costs-an-election.md)
 - [A read of the archive that hung kept a group closed](store-hung-read-keeps-group-closed.md)
 - [A store with a small heap ran out of memory](store-small-heap-runs-out.md)
+- [After a pause, credits of long baskets fell ever further behind](core-credits-never-catch-up.md)
+- [Two wrong clocks of five set a group's time at a start](core-minority-clock-wins-a-start.md)
+- [A shard with many large carts could not start again](limits-carts-end-starting-replicas.md)
+- [One busy account ended its shard for good](limits-one-owner-ends-shard.md)
+- [A merchant who removed its catalog stalled the shard](limits-removals-stall-the-shard.md)
+- [Replicas decided one late capture differently](record-late-captures-split-replicas.md)
 
 ## Histories under faults, and money
 
@@ -161,6 +167,26 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A credit that arrives again hides a loss from a cursor](core-credit-delivered-again-hides-loss.md)
 - [Buyers who keep resending leave a crowd undecided](shop-replays-keep-a-crowd-undecided.md)
 - [One stalled call made a buyer wait four times as long](shop-stalled-call-stretches-the-wait.md)
+- [A checkout could escape a removal after a loss](bars-lost-with-history.md)
+- [A move ended the holds that a wait for the archive had kept](core-move-ends-kept-holds.md)
+- [While `accept-loss` ran, a held order was called gone, and then came back](core-returned-hold-precedes-complete-through.md)
+- [The feed's 400s could not be told apart](feed-400s-look-alike.md)
+- [A feed's cursor missed its 400](feed-cursor-misses-its-400.md)
+- [A sale came in the feed under a second id](feed-second-id-after-loss.md)
+- [A merchant who kept trying lost a hold at the edges of an archive's outage](holds-lost-at-an-outages-edges.md)
+- [A failed read told a feed reader that its events were lost](links-cursor-check-hides-read-error.md)
+- [Concurrent fundings took an operator below its floor](links-fundings-pass-the-floor.md)
+- [A funding that was `refused` had bound its key](links-refused-funding-binds-key.md)
+- [A funder got a lost funding back without its key](losses-funding-comes-back-without-key.md)
+- [A shopper without money can keep a limited product from being sold](market-penniless-shopper-blocks-product.md)
+- [A card order's refund waited for the shopper](ops-card-refund-watches-the-wrong-party.md)
+- [A later refund stood for an earlier one](ops-later-refund-hides-a-lost-one.md)
+- [After `accept-loss`, an operator got 404 for a paid order](ops-operator-loses-sight-of-surviving-order.md)
+- [Three seconds of a wrong clock stopped all sales long afterwards](public-clock-excursion-kills-offers.md)
+- [After `accept-loss`, a hold gave its money back again](record-hold-ends-twice-after-loss.md)
+- [A refund that its merchant had lost could be paid again](refund-paid-again-after-loss.md)
+- [The whole feed stopped with its reader's shard](security-feed-stops-with-operators-shard.md)
+- [A void raised a stock above its limit](void-raises-stock-past-its-limit.md)
 
 ## Backup and restore
 
@@ -218,6 +244,22 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [`restore` took a link to the archive for another archive](ops-restore-refuses-linked-archive.md)
 - [A second restore before `accept-loss` found no cut, or passed over a cluster](ops-second-restore-before-accept-loss.md)
 - [`accept-loss` after a rollback across a growth stranded half the accounts](ops-rollback-across-growth.md)
+- [The environment could move a bucket, and one conflict ended a first start for good](archive-bucket-departs-from-s3.md)
+- [`down` skipped the last upload, and one damaged base cost a day of cuts](archive-lacks-restorable-times.md)
+- [Two changes of the archive never came to an end](archive-moves-that-never-end.md)
+- [Backups held the certificates' private keys in the clear](backup-holds-plain-keys.md)
+- [A card order could expire while its funding waited for the archive](funding-waits-for-the-archive.md)
+- [The kit for a lost region brought paid offers and revoked tokens back](links-kit-revives-offers-and-tokens.md)
+- [A restored group skipped the wait for its archive](links-unmarked-group-skips-the-archive.md)
+- [A bare mount point swallowed the continuous backup](ops-bare-mount-swallows-backup.md)
+- [In containers, a second restore of one backup had the first one's identity](ops-containers-second-restore.md)
+- [After a hung archive, its new place got no backup and no marks](ops-hung-archive-outlasts-its-move.md)
+- [`restore --to` had no cut for the whole of one group's outage](ops-no-cut-during-a-shards-outage.md)
+- [A restore into a new topology dropped `offers: required` and `limits`](ops-restore-drops-offers-required.md)
+- [A cut from the middle of `accept-loss` restored to books that never balanced](ops-restore-inside-accept-loss.md)
+- [A rollback to before a move of the archive went unnoticed](ops-rollback-across-archive-move.md)
+- [A rollback brought back a removed issuer, and dropped `offers: required`](ops-rollback-undoes-settings.md)
+- [The archive's outage stopped a feed reader who kept up](record-feed-stops-without-archive.md)
 
 ## Shape, folders and keys
 
@@ -361,6 +403,14 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A control group that had gone back across a growth did not notice](ops-control-disk-back-across-growth.md)
 - [An election during an outage of the archive left no cut before it](ops-election-in-outage-leaves-no-cuts.md)
 - [A growth hung after an earlier one was given up](ops-growth-hangs-after-giving-one-up.md)
+- [The shipped manifests left the admin ports open to every pod](kubernetes-admin-ports-open.md)
+- [`apply` left a tier's only node on a drained host](ops-drained-host-keeps-the-only-ledger.md)
+- [One disk of a given-up history took half the accounts away](ops-given-up-disk-undoes-settings.md)
+- [A replica whose disk hung counted as sound](ops-hung-disk-passes-stop-and-check.md)
+- [The documented 500 limits were refused, and a mistyped one passed in silence](ops-limits-refused-or-mistyped.md)
+- [Two `stop`s at once halted a shard](ops-overlapping-stops-halt-a-shard.md)
+- [`status` was healthy while limited products awaited a recount](ops-status-hides-an-unfinished-recount.md)
+- [Beside a cut link, `stop` halted a shard](ops-stop-beside-a-cut-link.md)
 
 ## The gateway and admission
 
@@ -446,6 +496,29 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [Batches under the ceiling passed for a stall](load-batches-refused-under-ceiling.md)
 - [A cut went unnoticed on a server's light connection](load-shared-connection-starts-late.md)
 - [A delay of the callers' link beside a lost gateway passes the bound](cut-beside-lost-gateway-passes-bound.md)
+- [Bursts of long requests ended gateways with small heaps](bursts-end-small-nodes.md)
+- [Each gateway grants a limited caller its whole burst](limit-bursts-at-each-gateway.md)
+- [Long polls within their limits ended a gateway](limits-long-polls-end-gateway.md)
+- [During a mass revocation, a restarted gateway refused everybody](limits-revocations-keep-gateway-closed.md)
+- [Offers that waited out a stall ended the gateway](limits-waiting-offers-end-gateway.md)
+- [A gateway that was cut off drew devices away from a healthy one](links-cut-gateway-draws-callers.md)
+- [One pricing node that could not reach the store stopped revocations everywhere](links-cut-pricing-node-stops-revocations.md)
+- [129 revocations signed out the other callers of a slot](links-full-slot-signs-out-bystanders.md)
+- [An offer of a retired key paid through a gateway that was cut off](links-retired-key-offer-pays.md)
+- [A revoked operator's offers still paid](links-revoked-operators-offers-pay.md)
+- [A shard with lost history let a revoked token read again](links-rolled-back-shard-vouches-for-tokens.md)
+- [A woken gateway paid with a revoked token](links-woken-gateway-serves-revoked-token.md)
+- [An operator's reads of a frozen shard stopped the reads of a healthy one](market-order-read-stalls-other-shard.md)
+- [One caller's short deadlines made a healthy route count as stalled](market-short-deadlines-stall-the-shard.md)
+- [A ledger that cannot reach the store keeps getting calls](ops-cut-off-ledger-keeps-its-calls.md)
+- [A running spare of the old release did not keep the way back open](ops-spare-gateway-ends-way-back.md)
+- [A token whose scope was the list `["read"]` issued money](public-read-scope-in-a-list-writes.md)
+- [A revoked token worked again later](public-revoked-token-comes-back.md)
+- [A gateway with a slow clock made offers that had expired](public-slow-gateway-clock-kills-offers.md)
+- [A shard with slow clocks answered 201 to revocations that ended nothing](security-slow-shard-voids-revocations.md)
+- [After a pause of the store's machine, a revocation ended nothing](security-vm-pause-voids-revocation.md)
+- [A woken gateway dated a revocation before its pause](security-woken-gateway-misdates-revocation.md)
+- [A provider's withdrawn key is trusted while its fetches fail](withdrawn-key-in-a-providers-outage.md)
 
 ## Under load
 
@@ -603,6 +676,30 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [On Jetty, a refusal under Jersey spoiled the connection's next request](clients-jersey-second-answer-spoils-next-request.md)
 - [A dead gateway keeps the ceiling on for 73 s](clients-dead-gateway-keeps-ceiling.md)
 - [With one of three servers frozen, a guarded edge refused every call](clients-grpc-one-frozen-server-stops-all.md)
+- [Followers ended when their token function failed once](clients-follower-dies-with-token-server.md)
+- [JavaScript followers returned together, as first attempts](clients-followers-return-in-lockstep.md)
+- [HAProxy delivered checkouts long after their deadlines](clients-haproxy-delivers-late.md)
+- [Behind the shipped HAProxy, paid checkouts were told `refused`](clients-haproxy-refuses-paid-stream.md)
+- [Behind HAProxy, the JDK's client stayed with a frozen gateway](clients-haproxy-tunnels-past-fitz.md)
+- [After a provider's move, `unfinished()` hid a checkout in doubt](clients-moved-issuer-hides-unfinished.md)
+- [The shipped nginx kept sending checkouts to an unfit gateway](clients-nginx-ignores-fitz-for-posts.md)
+- [`send()` threw after it had paid](clients-send-throws-after-paying.md)
+- [With several tabs, idle polls timed out](clients-tabs-time-out-polls.md)
+- [`unfinished()` took the writes of the same person's other role](clients-unfinished-takes-another-roles-write.md)
+- [A poll went on delivering sales after its token's key was withdrawn](clients-withdrawn-key-reads-on.md)
+- [A service that only some requests call gets twice its organic rate after a freeze](library-side-service-gets-all-retries.md)
+- [A guarded caller stayed in a stall that was over](library-stall-never-ends.md)
+- [The edge loses a stock gRPC client whose booked retry meets the same fault](library-stock-grpc-retry-not-booked-again.md)
+- [The example showed 14.80, and charged 90.80](market-abandoned-order-is-charged.md)
+- [One reset connection made the example give goods away](market-card-never-captured.md)
+- [A guest without a card locked a seller's whole stock](market-guest-locks-stock.md)
+- [By the manual, held card orders shipped unpaid](market-held-card-order-ships-unpaid.md)
+- [The manual captured a card for an order that was never funded](market-manual-close-captures-card.md)
+- [By the manual, card refunds came out short](market-manual-underpays-card-refunds.md)
+- [The example's page hid how a payment had gone](market-page-hides-its-receipt.md)
+- [A price change took the tax and the fee off the example's sale](market-price-change-skips-tax-and-fee.md)
+- [Behind nginx, requests on kept connections arrive after a cut with their whole deadline](nginx-delivers-late-on-kept-connections.md)
+- [A write behind a proxy object threw](public-write-in-reactive-state-throws.md)
 
 ## The harness and the tests
 

@@ -5,6 +5,7 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Decision;
+import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.LostPayments;
 import dev.tallowpay.store.api.v4.Nothing;
 import dev.tallowpay.store.api.v4.OrderEntry;
@@ -146,6 +147,10 @@ final class Reconciliation {
             for (OrderEntry entry : repair.restored()) {
                 if (!restore(groups, placement.shardOf(Names.subject(entry.getOwner())), entry)) {
                     declined.add(Map.entry(repair, entry));
+                } else if (entry.getEntry().getKind() == Entry.Kind.FUNDING
+                        && !entry.getOwner().hasShopper()
+                        && !entry.getEntry().getStatus().hasKey()) {
+                    unsettled.addKeyOf(repair, entry);
                 }
             }
             if (repair.hasLostItsPayment()) {

@@ -31,13 +31,22 @@ final class UnsettledOrders implements Closeable {
     }
 
     void add(OrderRepair repair, OrderEntry lost) throws IOException {
+        write(repair, lost, "");
+    }
+
+    /** For a step that is back without it. */
+    void addKeyOf(OrderRepair repair, OrderEntry restored) throws IOException {
+        write(repair, restored, "_key");
+    }
+
+    private void write(OrderRepair repair, OrderEntry lost, String suffix) throws IOException {
         Entry entry = lost.getEntry();
         lines++;
         out.write(AbandonedLines.spell(JsonNodeFactory.instance
                 .objectNode()
                 .put("time", Instant.ofEpochMilli(entry.getTimeMs()).toString())
                 .put("owner", Names.subject(lost.getOwner()))
-                .put("kind", entry.getKind().name().toLowerCase(Locale.ROOT))
+                .put("kind", entry.getKind().name().toLowerCase(Locale.ROOT) + suffix)
                 .put("order_id", orders.of(repair.merchant(), repair.id()))
                 .put("change", entry.getChange() + entry.getHeldChange())));
     }

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 /** The {@link LossRecord} of every slot that is here, and what shoppers know of payments that they have lost. See journal/losses.md. */
 public final class Losses {
 
+    final KeylessSteps keyless;
     private final Rows rows;
     private final Holdings holdings;
     private final GroupRecord.Builder group;
@@ -38,6 +39,7 @@ public final class Losses {
 
     Losses(Rows rows, Table table, Holdings holdings, GroupRecord.Builder group) {
         this.rows = rows;
+        keyless = new KeylessSteps(rows);
         this.holdings = holdings;
         this.group = group;
         Arrays.setAll(bySlot, slot -> Records.parse(LossRecord.parser(), table, rowOf(slot)));

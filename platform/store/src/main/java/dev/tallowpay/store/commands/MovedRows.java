@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.v4.EditsRecord;
 import dev.tallowpay.store.api.v4.ExpiringKeyRecord;
 import dev.tallowpay.store.api.v4.FenceRecord;
 import dev.tallowpay.store.api.v4.HoldRecord;
+import dev.tallowpay.store.api.v4.KeylessRecord;
 import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.api.v4.MerchantRecord;
 import dev.tallowpay.store.api.v4.ProductRecord;
@@ -44,7 +45,10 @@ public record MovedRows(
                 Losses.isRow(key)
                         ? LossRecord.parser()
                         : RevokedTokens.isRow(key) ? RevocationList.parser() : FenceRecord.parser();
-            case MERCHANT -> Losses.isRowOfSellers(key) ? SellersRecord.parser() : MerchantRecord.parser();
+            case MERCHANT ->
+                Losses.isRowOfSellers(key)
+                        ? SellersRecord.parser()
+                        : KeylessSteps.isRow(key) ? KeylessRecord.parser() : MerchantRecord.parser();
         };
         InvalidRequest.unless(
                 Fields.parse(parser, value).getUnknownFields().getSerializedSize() == 0,

@@ -117,7 +117,7 @@ public final class Parts {
         Holds holds = new Holds(openHolds, shelves, notices, step);
         inbox = new Inbox(holdings, record, notices, links, outbox);
         writes = new Writes(keys, recent, payments, holds, shelves, links, losses, warrants);
-        restored = new RestoredEntries(keys, holds, recounts);
+        restored = new RestoredEntries(keys, holds, recounts, losses.keyless);
         checkouts = new Checkouts(holdings, rows, recall, keys, payments, warrants);
 
         MovedRows moved = new MovedRows(rows, keys.expiring(), reservations, openHolds, revoked, fees, losses);

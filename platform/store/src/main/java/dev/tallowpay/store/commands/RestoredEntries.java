@@ -31,7 +31,7 @@ import dev.tallowpay.store.requests.Owner;
  * Gives one party of an order an entry that it has lost, and that another party has. The step keeps its time and its key, so it
  * is the same step, and not a second one. Nobody is told of it. See journal/losses.md.
  */
-record RestoredEntries(Keys keys, Holds holds, Recounts recounts) {
+record RestoredEntries(Keys keys, Holds holds, Recounts recounts, KeylessSteps keyless) {
     private static final Answer UNFIT = Answers.declined(Decline.Reason.HOLD_ENDED);
     private static final Answer NOTHING_TO_DO =
             Answers.decided(Decision.newBuilder().setReplayed(true).setApplied(Applied.getDefaultInstance()));
@@ -63,6 +63,9 @@ record RestoredEntries(Keys keys, Holds holds, Recounts recounts) {
                 : changeHold(owner.key(), own, holds.open().get(owner.key(), id));
         if (!fits) {
             return UNFIT;
+        }
+        if (!entry.getStatus().hasKey() && entry.getKind() != Entry.Kind.EXPIRY) {
+            keyless.add(owner.key(), id, own.build());
         }
         post(owner, own, sealed);
         holds.notices().owe(owner, Span.of(order.operator()), own.getFeeChange());

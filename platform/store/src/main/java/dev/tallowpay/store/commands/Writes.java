@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.Decline;
@@ -146,6 +147,16 @@ public final class Writes {
                 id == null ? SealedOrder.UNKNOWN : keys.past().order(party, id, new SealedOrder(sealed.getOrderList()));
         if (mayYetComeBack(owner, write, order)) {
             return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+        }
+        if (id != null && losses.keyless.claim(owner, id, write)) {
+            recent.addKey(
+                    owner,
+                    serial,
+                    SettledKey.newBuilder()
+                            .setKey(write.getKey())
+                            .setApplied(Applied.getDefaultInstance())
+                            .build());
+            return Answers.APPLIED;
         }
         return switch (write.getKindCase()) {
             case CHECKOUT -> payments.checkout(party, write.getCheckout(), entry);

@@ -110,13 +110,15 @@ public final class OrderRepair {
                 open
                         && count(merchant, OrderRepair::isFunding)
                                 < count(merchant, sale -> sale.getTerms().getCard());
+            // Without its key, a replay could not be told from a new refund, and would debit the merchant again.
             case REFUND ->
-                count(
-                                merchant,
-                                later -> isRefund(later)
-                                        && later.getStatus().getVersion()
-                                                >= entry.getStatus().getVersion())
-                        == 0;
+                entry.getStatus().hasKey()
+                        && count(
+                                        merchant,
+                                        later -> isRefund(later)
+                                                && later.getStatus().getVersion()
+                                                        >= entry.getStatus().getVersion())
+                                == 0;
             default -> open;
         };
     }

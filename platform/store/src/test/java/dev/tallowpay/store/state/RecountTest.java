@@ -406,6 +406,38 @@ class RecountTest {
     }
 
     @Test
+    void stepsFromBeforeFormat8AreClaimedByTheirReplaysAndNoRefundDebitsTwice() throws IOException {
+        List.of(shoppers, merchants).forEach(shard -> shard.stamp(KnownCommands.LOSS_FORMAT - 1));
+        setStock(5);
+        offer("card", 86_400, true);
+        Path copy = copy(merchants);
+        OrderId order = order(SHOPPER, "card");
+        Request funding = changed(Build.fund(MERCHANT, FUNDER, "f", order), write -> write.setEpoch(++names));
+        List<Request> steps = List.of(funding, capture("card"), Build.refund(MERCHANT, "r", order, 1));
+        assertThat(steps).map(merchants::decide).containsOnly(Outcome.APPLIED);
+        long balance = merchants.balance(MERCHANT);
+        merchants.settleWith(shoppers);
+        List.of(shoppers, merchants).forEach(shard -> shard.stamp(KnownCommands.LOSS_FORMAT));
+        lose(merchants, copy);
+        recount();
+        reconcile();
+
+        assertThat(merchants
+                        .ask(Build.fund(MERCHANT, "operator:another", "f", order))
+                        .getDecision()
+                        .hasDeclined())
+                .isTrue();
+        assertThat(steps).map(merchants::decide).containsOnly(Outcome.APPLIED);
+        assertThat(steps).allMatch(step -> merchants.ask(step).getDecision().getReplayed());
+        assertThat(merchants
+                        .ask(Build.fund(MERCHANT, FUNDER, "second", order))
+                        .getDecision()
+                        .hasDeclined())
+                .isTrue();
+        assertThat(merchants.balance(MERCHANT)).isEqualTo(balance);
+    }
+
+    @Test
     void aHoldThatHasExpiredInWhatIsLostDoesNotExpireAgain() throws IOException {
         setStock(1);
         hold();

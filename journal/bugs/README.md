@@ -260,6 +260,7 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A rollback to before a move of the archive went unnoticed](ops-rollback-across-archive-move.md)
 - [A rollback brought back a removed issuer, and dropped `offers: required`](ops-rollback-undoes-settings.md)
 - [The archive's outage stopped a feed reader who kept up](record-feed-stops-without-archive.md)
+- [A segment that a move had trimmed could not be logged as archived](archive-refuses-a-trimmed-segment.md)
 
 ## Shape, folders and keys
 

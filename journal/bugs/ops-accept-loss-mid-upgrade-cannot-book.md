@@ -8,4 +8,4 @@
 
 **Fix.** If the search fails while a group is below format 5, the holds wait for the upgrade's end, and the command says so. The money is booked at once.
 
-**Tests.** `LostHoldsTest` checks what follows a failed search. The whole case takes a build of the earlier release, and is the script of this name in `harness/finds`.
+**Tests.** `ReconciliationTest` checks what follows a failed search. The whole case takes a build of the earlier release, and is the script of this name in `harness/finds`.

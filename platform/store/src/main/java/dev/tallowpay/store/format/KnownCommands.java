@@ -70,6 +70,9 @@ public final class KnownCommands {
     /** From this one on, fundings that are under way count against their operator's floor. */
     public static final int PLEDGE_FORMAT = 8;
 
+    /** From this one on, a command can have a list of numbers. Earlier replicas took it for a field of another type. */
+    private static final int PACKED_FORMAT = 8;
+
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
     public static final int NEWEST_FORMAT = 8;
 
@@ -272,7 +275,9 @@ public final class KnownCommands {
         Type type = new Type(nameOf(message));
         numbersOf(type, since).forEach((number, format) -> {
             FieldDescriptor field = message.findFieldByNumber(number);
-            type.members[number] = new Member(format, field.getLiteType().getWireType(), contentsOf(field, since));
+            type.members[number] = field.isPacked()
+                    ? new Member(Math.max(format, PACKED_FORMAT), WireFormat.WIRETYPE_LENGTH_DELIMITED, null)
+                    : new Member(format, field.getLiteType().getWireType(), contentsOf(field, since));
         });
         return type;
     }

@@ -76,6 +76,21 @@ class FormatGateTest {
         FormatGate.requireKnown(LATER, 7, Batch.getDefaultInstance(), List.of(command));
     }
 
+    /** Protobuf packs a list of numbers, which then has another wire type than one of them. */
+    @Test
+    void aSegmentWithGapsCanBeLoggedAsArchivedOnceEveryReplicaWouldTakeThat() {
+        Request.Builder request = Request.newBuilder();
+        request.getCommandBuilder()
+                .getArchivedBuilder()
+                .setSegment(1)
+                .addGaps(4_096)
+                .addGaps(8_192);
+        byte[] command = request.build().toByteArray();
+
+        assertThat(KnownCommands.OF_THIS_BUILD.unknownIn(command, 7)).contains("field 3 of Archived");
+        assertThat(KnownCommands.OF_THIS_BUILD.unknownIn(command, 8)).isEmpty();
+    }
+
     /** No replica puts such a checkout to another check. */
     @Test
     void whatReadsAsAFlatCheckoutIsInEveryFormat() {

@@ -187,6 +187,7 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A refund that its merchant had lost could be paid again](refund-paid-again-after-loss.md)
 - [The whole feed stopped with its reader's shard](security-feed-stops-with-operators-shard.md)
 - [A void raised a stock above its limit](void-raises-stock-past-its-limit.md)
+- [Steps from before the upgrade came back without their keys](losses-old-steps-come-back-keyless.md)
 
 ## Backup and restore
 

@@ -75,7 +75,10 @@ class StoredFormatTest {
         "6, archive",
         "7, cluster",
         "7, backup",
-        "7, archive"
+        "7, archive",
+        "8, cluster",
+        "8, backup",
+        "8, archive"
     })
     void allThatLaterFormatsKeepDoesTheSame(int format, String part, @TempDir Path dir) throws IOException {
         Path folder = dir.resolve("cluster");

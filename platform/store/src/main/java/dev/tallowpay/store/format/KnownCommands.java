@@ -74,7 +74,7 @@ public final class KnownCommands {
     private static final int PACKED_FORMAT = 8;
 
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
-    public static final int NEWEST_FORMAT = 8;
+    public static final int NEWEST_FORMAT = 9;
 
     /** Each line has a message or enum, and its numbers. A released format never changes. */
     static final String FORMAT_4 = """
@@ -195,8 +195,11 @@ public final class KnownCommands {
             Reprieve 3
             """;
 
+    private static final String FORMAT_9 = """
+            """;
+
     public static final KnownCommands OF_THIS_BUILD =
-            new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6, 7, FORMAT_7, 8, FORMAT_8));
+            new KnownCommands(Map.of(4, FORMAT_4, 5, FORMAT_5, 6, FORMAT_6, 7, FORMAT_7, 8, FORMAT_8, 9, FORMAT_9));
 
     private static final int MOST_NUMBERS = 64;
 

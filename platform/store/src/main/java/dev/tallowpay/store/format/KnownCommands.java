@@ -70,6 +70,9 @@ public final class KnownCommands {
     /** From this one on, fundings that are under way count against their operator's floor. */
     public static final int PLEDGE_FORMAT = 8;
 
+    /** From this one on, a flush may write accounts in pages, and leave their rows out of date. */
+    public static final int PAGES_FORMAT = 9;
+
     /** From this one on, a command can have a list of numbers. Earlier replicas took it for a field of another type. */
     private static final int PACKED_FORMAT = 8;
 

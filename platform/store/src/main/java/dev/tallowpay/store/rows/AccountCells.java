@@ -9,11 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The accounts that are in memory. See journal/account-cells.md. The cell of each is in one of three states:
+ * The accounts that are in memory. See journal/account-cells.md. The cell of each is in one of four states:
  *
  * <ul>
  *   <li><em>Clean</em>: the table has the same. It may be evicted.
  *   <li><em>Changed</em> since a flush last began. It is changed again in place.
+ *   <li><em>Paged</em>: the table has the same only in one of its {@link AccountPages}, so it must stay.
  *   <li><em>Frozen</em>: a flush is reading it. To be changed, the account moves to a new cell, so the two threads never
  *       wait for each other.
  * </ul>
@@ -21,7 +22,17 @@ import java.util.List;
  * An account may be refused a cell, and one with a carry never has one. It is then written to the table like any row.
  */
 final class AccountCells implements Overlay, Cache {
+    /** A start reads all pages, in about half a second at most. */
+    private static final int MOST_PAGED = 3_000_000;
+
+    /** Well before the memory asks for a flush, which only rows would relieve. */
+    private static final double ROWS_FROM_FULLNESS = 0.5;
+
+    /** While fewer than one cell in so many have changed, their rows cost next to nothing. */
+    private static final int FEW_IN = 512;
+
     private final Cells cells;
+    private final AccountPages pages;
     private final CellIndex index;
     private final CellSet clean;
     private CellSet changed;
@@ -30,8 +41,16 @@ final class AccountCells implements Overlay, Cache {
     /** Cells that only the flush still needs. */
     private final CellSet retired;
 
+    /** Those whose rows are out of date, unless the flush under way writes them. */
     private ChangedCells changes;
+
     private ChangedCells flushing;
+
+    /** Of the flush that is about to begin, or under way. */
+    private boolean writesRows = true;
+
+    /** An account has been written as a row, which an older page would undo at a start. */
+    private boolean pagesAreOutdated;
 
     /** Until one is left out or evicted, an account that has no cell is still as it was at the start. */
     private boolean forgotNone = true;
@@ -43,7 +62,8 @@ final class AccountCells implements Overlay, Cache {
     @SuppressWarnings("UnusedVariable")
     private long prefetched;
 
-    AccountCells(long budgetBytes, Arena memory) {
+    AccountCells(long budgetBytes, AccountPages pages, Arena memory) {
+        this.pages = pages;
         cells = new Cells(budgetBytes, memory);
         index = new CellIndex(cells, memory);
         clean = new CellSet(cells.most());
@@ -99,6 +119,9 @@ final class AccountCells implements Overlay, Cache {
             usable = add(owner, hash);
         } else if (clean.has(cell)) {
             clean.remove(cell);
+        } else if (!frozen.has(cell)) {
+            changed.add(cell);
+            return cell;
         } else if (makeRoomFor(owner)) {
             usable = cells.add(owner);
             index.replace(hash, cell, usable);
@@ -115,6 +138,7 @@ final class AccountCells implements Overlay, Cache {
 
     /** Takes note of a row that the table is about to be given, as {@link #load} does. */
     int keep(byte[] owner, long hash, byte[] row) {
+        pagesAreOutdated = true;
         int old = index.find(owner, hash);
         if (old != NONE) {
             drop(old, owner, hash);
@@ -150,22 +174,61 @@ final class AccountCells implements Overlay, Cache {
         return changes;
     }
 
+    /** Call it just before the table begins a flush. */
+    void chooseRowsOrPages(boolean mayPage) {
+        writesRows = !mayPage
+                || pagesAreOutdated
+                || changed.size() < cells.most() / FEW_IN
+                || fullness() >= ROWS_FROM_FULLNESS
+                || pages.accounts() + changed.size() > Math.min(MOST_PAGED, cells.most() / 2);
+        if (writesRows) {
+            pages.deleteAll();
+            pagesAreOutdated = false;
+        }
+    }
+
     @Override
-    public void beginFlush() {
-        CellSet none = frozen;
-        frozen = changed;
-        changed = none;
+    public Layer beginFlush() {
+        if (!writesRows) {
+            CellSet none = frozen;
+            frozen = changed;
+            changed = none;
+            return pages.add(cells, frozen);
+        }
         ChangedCells full = changes;
         full.list();
         changes = flushing;
         flushing = full;
+        changed.clear();
+        frozen.addAll(full.members());
+        return full;
     }
 
     @Override
     public void endFlush() {
-        clean.takeAll(frozen);
+        if (writesRows) {
+            frozen.removeAll(retired);
+            clean.addAll(frozen);
+            flushing.clear();
+        }
+        frozen.clear();
         cells.free(retired);
-        flushing.clear();
+    }
+
+    /** Takes an account from a page, at a start. Returns false if it gets no cell, and must be {@linkplain #keep kept} as a row. */
+    boolean restore(byte[] owner, long hash, Balance balance) {
+        int cell = index.find(owner, hash);
+        if (cell == NONE) {
+            cell = add(owner, hash);
+            if (cell == NONE) {
+                return false;
+            }
+            changes.add(cell, owner);
+        } else if (clean.has(cell)) {
+            return false;
+        }
+        cells.set(cell, balance.amount(), balance.held(), balance.sequence());
+        return true;
     }
 
     /** A row had to be sought in the table. */
@@ -231,15 +294,15 @@ final class AccountCells implements Overlay, Cache {
         }
         if (changed.has(cell)) {
             changed.remove(cell);
-            changes.remove(cell, owner);
-        } else {
+        } else if (clean.has(cell)) {
             clean.remove(cell);
         }
+        changes.remove(cell);
         cells.free(cell, owner);
     }
 
     private void retire(int cell, byte[] owner) {
-        frozen.remove(cell);
+        changes.remove(cell);
         cells.collect(cell, owner, retired);
     }
 }

@@ -40,6 +40,17 @@ final class CellSet {
         size--;
     }
 
+    /** The first that is not below this one, or {@link Cells#NONE}. */
+    int next(int from) {
+        long ahead = -1L << from;
+        for (int word = from >>> WORD_BITS; word < words.length; word++, ahead = -1L) {
+            if ((words[word] & ahead) != 0) {
+                return word * Long.SIZE + Long.numberOfTrailingZeros(words[word] & ahead);
+            }
+        }
+        return Cells.NONE;
+    }
+
     /** Removes the next one, going round and round. It must not be empty. */
     int take() {
         int word = hand / Long.SIZE;
@@ -54,15 +65,27 @@ final class CellSet {
         return cell;
     }
 
-    /** Empties a set that has none in common with this one. */
-    void takeAll(CellSet other) {
+    /** Of a set that has none in common with this one. */
+    void addAll(CellSet other) {
         if (other.size > 0) {
             for (int i = 0; i < words.length; i++) {
                 words[i] |= other.words[i];
             }
             size += other.size;
-            Arrays.fill(other.words, 0);
-            other.size = 0;
+        }
+    }
+
+    void removeAll(CellSet other) {
+        for (int i = 0; i < words.length && other.size > 0; i++) {
+            size -= Long.bitCount(words[i] & other.words[i]);
+            words[i] &= ~other.words[i];
+        }
+    }
+
+    void clear() {
+        if (size > 0) {
+            Arrays.fill(words, 0);
+            size = 0;
         }
     }
 }

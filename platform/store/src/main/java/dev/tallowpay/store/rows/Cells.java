@@ -174,6 +174,10 @@ final class Cells {
         }
     }
 
+    int slot(int first) {
+        return Short.reverseBytes((short) head(first));
+    }
+
     /** False if the cell only says that there is no such account. */
     boolean exists(int cell) {
         return (head(cell) & MISSING) == 0;
@@ -217,7 +221,8 @@ final class Cells {
 
     /** Empties the set. */
     void free(CellSet collected) {
-        free.takeAll(collected);
+        free.addAll(collected);
+        collected.clear();
     }
 
     private int take() {

@@ -9,7 +9,7 @@ import dev.tallowpay.store.table.WriteBuffer.Write;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** The accounts that changed between two flushes, by their slots. Once it is {@linkplain #list listed}, visiting changes nothing. */
+/** The accounts that changed between two flushes of rows, by their slots. Once it is {@linkplain #list listed}, visiting changes nothing. */
 final class ChangedCells implements Overlay.Layer {
     private static final int[] NO_CELLS = {};
 
@@ -17,7 +17,11 @@ final class ChangedCells implements Overlay.Layer {
     private record Row(byte[] key, byte[] value) implements Write {}
 
     private final Cells cells;
+    private final CellSet members;
+
+    /** These keep a cell that has been removed, and may since have been used again. */
     private final int[][] slots = new int[Placement.SLOTS][];
+
     private final int[] sizes = new int[Placement.SLOTS];
 
     /** Slots and cells. They join their lists together, so that their misses of the processor's cache overlap. */
@@ -28,15 +32,21 @@ final class ChangedCells implements Overlay.Layer {
 
     ChangedCells(Cells cells) {
         this.cells = cells;
+        members = new CellSet(cells.most());
         Arrays.fill(slots, NO_CELLS);
     }
 
-    /** With the further cells of long names. */
+    /** With the further cells of long names, and those that were removed. */
     int cellCount() {
         return cellCount;
     }
 
+    CellSet members() {
+        return members;
+    }
+
     void add(int cell, byte[] owner) {
+        members.add(cell);
         unlisted[unlistedCount] = (long) StorageKeys.slot(owner) << Integer.SIZE | cell;
         if (++unlistedCount == unlisted.length) {
             list();
@@ -60,16 +70,11 @@ final class ChangedCells implements Overlay.Layer {
         unlistedCount = 0;
     }
 
-    /** Only moves need this, so it may search. */
-    void remove(int cell, byte[] owner) {
-        list();
-        int slot = StorageKeys.slot(owner);
-        int place = 0;
-        while (slots[slot][place] != cell) {
-            place++;
+    /** If it is here. */
+    void remove(int cell) {
+        if (members.has(cell)) {
+            members.remove(cell);
         }
-        slots[slot][place] = slots[slot][--sizes[slot]];
-        cellCount -= Cells.neededFor(owner);
     }
 
     @Override
@@ -81,15 +86,17 @@ final class ChangedCells implements Overlay.Layer {
         }
         int[] changed = slots[slot];
         // In a loop of their own, these misses of the processor's cache overlap.
-        long[] amounts = new long[sizes[slot]];
-        for (int i = 0; i < amounts.length; i++) {
-            amounts[i] = cells.amount(changed[i]);
+        int[] slotsNow = new int[sizes[slot]];
+        for (int i = 0; i < slotsNow.length; i++) {
+            slotsNow[i] = cells.slot(changed[i]);
         }
         FieldWriter writer = new FieldWriter();
-        for (int i = 0; i < amounts.length; i++) {
+        for (int i = 0; i < slotsNow.length; i++) {
             int cell = changed[i];
-            Balance balance = new Balance(amounts[i], 0, cells.held(cell), cells.sequence(cell));
-            visitor.accept(new Row(cells.owner(cell), balance.toRow(writer)));
+            if (slotsNow[i] == slot && members.has(cell)) {
+                Balance balance = new Balance(cells.amount(cell), 0, cells.held(cell), cells.sequence(cell));
+                visitor.accept(new Row(cells.owner(cell), balance.toRow(writer)));
+            }
         }
     }
 
@@ -101,6 +108,7 @@ final class ChangedCells implements Overlay.Layer {
             }
         }
         Arrays.fill(sizes, 0);
+        members.clear();
         unlistedCount = 0;
         cellCount = 0;
     }

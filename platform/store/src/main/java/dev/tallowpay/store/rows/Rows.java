@@ -3,13 +3,17 @@ package dev.tallowpay.store.rows;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Parser;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.v4.GroupRecord;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.Records;
 import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import dev.tallowpay.store.table.Table;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.List;
 
 /** Owners' rows by their keys, through a cache. Most that are looked for do not exist, which a filter can tell. No row is empty. */
 public final class Rows {
@@ -19,6 +23,8 @@ public final class Rows {
     static final byte[] NONE = {};
 
     private final Table table;
+    private final GroupRecord.Builder record;
+    private final AccountPages pages;
     private final AccountCells accounts;
     private final RowCache others;
     private final ShardKeyFilter filter;
@@ -27,11 +33,28 @@ public final class Rows {
 
     public Rows(Table table, GroupRecord.Builder record, MemoryBudget budget, Arena memory) {
         this.table = table;
-        accounts = new AccountCells(2 * budget.cacheBytes(), memory);
+        this.record = record;
+        pages = new AccountPages(table);
+        accounts = new AccountCells(2 * budget.cacheBytes(), pages, memory);
         others = new RowCache(budget.cacheBytes(), GRAIN, memory);
         filter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
         hashes = new KeyHashes(table, record);
         table.setOverlay(accounts);
+        pages.load(this::restore);
+    }
+
+    /** The filter's own pages have these keys already. */
+    private void restore(List<byte[]> owners, List<Balance> balances) {
+        long[] ownersHashes = new long[owners.size()];
+        Arrays.setAll(ownersHashes, i -> StorageKeys.hash(owners.get(i)));
+        accounts.prefetch(ownersHashes, ownersHashes.length, filter);
+        for (int i = 0; i < ownersHashes.length; i++) {
+            if (!accounts.restore(owners.get(i), ownersHashes[i], balances.get(i))) {
+                byte[] row = balances.get(i).toRow(new FieldWriter());
+                accounts.keep(owners.get(i), ownersHashes[i], row);
+                table.put(owners.get(i), row);
+            }
+        }
     }
 
     /** No bytes if there is none. An account is read through {@link Accounts}. */
@@ -160,8 +183,19 @@ public final class Rows {
         return accounts.fullness();
     }
 
-    public void save() {
+    /**
+     * Call it just before the table begins a flush.
+     *
+     * @param asRows something other than a start may read the files, and will look for each account in its own row
+     */
+    public void save(boolean asRows) {
         hashes.save();
+        accounts.chooseRowsOrPages(!asRows && record.getFormat() >= KnownCommands.PAGES_FORMAT);
+    }
+
+    /** Whether some accounts' rows are out of date on disk, once the flush under way has ended. */
+    public boolean hasPages() {
+        return pages.exist();
     }
 
     ShardKeyFilter filter() {

@@ -120,13 +120,13 @@ final class Flusher implements AutoCloseable {
                 && schedule.isDue(fullness(), storage.recent().hasOnlyTheOpenSegment(), now)) {
             hurry.countDown();
             if (flush == null) {
-                begin(Duration.ZERO);
+                begin(Duration.ZERO, false);
             }
         }
     }
 
     /**
-     * Flushes now, and then has the flushing thread look at the disk, which holds exactly the last entry. Call it just
+     * Flushes now, and then has the flushing thread look at the disk, which holds exactly the last entry, in rows. Call it just
      * after that entry. It never waits, so it yields nothing if another flush is under way.
      *
      * @param byAll every replica does so after this entry, so each writes at a time of its own
@@ -134,9 +134,10 @@ final class Flusher implements AutoCloseable {
     <T> Optional<CompletableFuture<T>> flushAndThen(boolean byAll, Look<T> look) {
         poll();
         if (flush == null) {
-            begin(byAll ? schedule.drawPause() : Duration.ZERO);
+            begin(byAll ? schedule.drawPause() : Duration.ZERO, true);
         }
-        if (flush != null && flush.index() != shard.appliedIndex()) {
+        if (flush != null
+                && (flush.index() != shard.appliedIndex() || storage.rows().hasPages())) {
             hurry.countDown();
             return Optional.empty();
         }
@@ -157,17 +158,17 @@ final class Flusher implements AutoCloseable {
                 thread));
     }
 
-    /** Blocks until everything applied is on disk. */
+    /** Blocks until everything applied is on disk, in rows. */
     void flushAll() throws IOException {
         if (flush != null && await(flush) != null) {
             start(flush.writes(), flush.index());
         }
-        while (durableIndex < shard.appliedIndex()) {
+        while (flush != null || lacksRows()) {
             IOException failure = flush == null ? null : await(flush);
             if (failure != null) {
                 throw new IOException("cannot flush: " + failure.getMessage(), failure);
             }
-            begin(Duration.ZERO);
+            begin(Duration.ZERO, true);
         }
     }
 
@@ -178,13 +179,17 @@ final class Flusher implements AutoCloseable {
         thread.close();
     }
 
-    private void begin(Duration pause) {
+    private boolean lacksRows() {
+        return durableIndex < shard.appliedIndex() || storage.rows().hasPages();
+    }
+
+    private void begin(Duration pause, boolean asRows) {
         schedule.began(System.nanoTime());
-        if (durableIndex < shard.appliedIndex()) {
+        if (lacksRows()) {
             CountDownLatch ended = new CountDownLatch(1);
             hurry = ended;
             thread.execute(() -> rest(pause, ended));
-            start(shard.beginFlush(), shard.appliedIndex());
+            start(shard.beginFlush(asRows), shard.appliedIndex());
         }
     }
 

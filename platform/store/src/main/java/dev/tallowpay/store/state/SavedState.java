@@ -144,6 +144,9 @@ public final class SavedState implements AutoCloseable {
      * @param recollections those of all shards. They tell whether a slot that is frozen here has arrived there
      */
     public void balances(List<ByteString> recollections, BiConsumer<String, Account> visitor) {
+        if (!database.scanValues(StorageKeys.ACCOUNT_PAGES, _ -> false)) {
+            throw new IllegalStateException(checkpoint + " is no checkpoint, and its accounts' rows are out of date");
+        }
         database.scanUncached(
                 own(recollections).stream()
                         .mapToObj(slot -> StorageKeys.bucketOf(slot, RowKind.ACCOUNT))

@@ -91,10 +91,10 @@ final class Shard implements AutoCloseable {
         return answers;
     }
 
-    Storage.Flush beginFlush() {
+    Storage.Flush beginFlush(boolean asRows) {
         parts.save();
         checksums.save();
-        return storage.beginFlush();
+        return storage.beginFlush(asRows);
     }
 
     @Override

@@ -166,7 +166,7 @@ public final class StateWriter implements AutoCloseable {
         feeds.save();
         // No command is on its way that could need a sealed segment in memory.
         storage.recent().noteSearched(OptionalLong.empty());
-        Storage.Flush flush = storage.beginFlush();
+        Storage.Flush flush = storage.beginFlush(true);
         try {
             flush.write();
         } catch (IOException e) {

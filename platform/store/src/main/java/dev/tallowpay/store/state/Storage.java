@@ -33,14 +33,10 @@ record Storage(GroupRecord.Builder record, Table table, Rows rows, History histo
             throws IOException {
         Table table = new Table(database, memory);
         GroupRecord.Builder record = Format.check(table, id).toBuilder();
+        Rows rows = new Rows(table, record, budget, memory);
         History history = histories.open(folder, record.getHistory(), budget);
         try {
-            return new Storage(
-                    record,
-                    table,
-                    new Rows(table, record, budget, memory),
-                    history,
-                    new RecentHistory(folder, history, record, memory));
+            return new Storage(record, table, rows, history, new RecentHistory(folder, history, record, memory));
         } catch (IOException e) {
             history.close();
             throw e;
@@ -52,11 +48,11 @@ record Storage(GroupRecord.Builder record, Table table, Rows rows, History histo
         return Math.max((double) table.bufferedBytes() / bufferBytes, rows.fullness());
     }
 
-    /** Sets everything so far aside. Call it between entries only. */
-    Flush beginFlush() {
+    /** Sets everything so far aside. Call it between entries only. See {@link Rows#save} for the argument. */
+    Flush beginFlush(boolean asRows) {
         History.Save sealed = history.save();
         PartFiles.Save open = recent.save();
-        rows.save();
+        rows.save(asRows);
         table.put(StorageKeys.SHARD, record.setHistory(sealed.name()).build().toByteArray());
         return new Flush(sealed, open, table.beginFlush(), table.database());
     }

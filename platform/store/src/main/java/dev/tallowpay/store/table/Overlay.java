@@ -16,11 +16,11 @@ public interface Overlay {
         void visit(int bucket, Consumer<Write> visitor);
     }
 
-    /** Those that have changed since a flush last began. */
+    /** Those that the table lacks, apart from what the flush under way makes of them. */
     Layer changed();
 
-    /** Sets that layer aside, and begins another. Until {@link #endFlush} it stays as it is, and any thread may visit it. */
-    void beginFlush();
+    /** Returns what the flush is to write. Until {@link #endFlush} that stays as it is, and any thread may visit it. */
+    Layer beginFlush();
 
     void endFlush();
 }

@@ -40,6 +40,9 @@ public final class StorageKeys {
     /** The holds by the time at which they expire. It is scanned, so it has a bucket to itself. */
     public static final byte[] DUE_HOLDS = bucketOf(Placement.SLOTS, RowKind.HOLD);
 
+    /** Likewise the pages of accounts. */
+    public static final byte[] ACCOUNT_PAGES = bucketOf(Placement.SLOTS, RowKind.EDITS);
+
     private StorageKeys() {}
 
     /** A number for each slot and kind, in the order of their keys. No scan crosses from one to another. */

@@ -161,7 +161,7 @@ public final class Table {
         filling = flushing;
         flushing = full;
         if (overlay != null) {
-            overlay.beginFlush();
+            full.cover(overlay.beginFlush());
             filling.cover(overlay.changed());
         }
         return full;

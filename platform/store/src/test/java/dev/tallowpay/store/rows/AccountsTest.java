@@ -8,6 +8,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.api.v4.GroupRecord;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.table.Database;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.Records;
@@ -46,6 +47,8 @@ class AccountsTest {
     /** The cache has 3,072 cells. */
     private static final MemoryBudget TIGHT = new MemoryBudget(1 << 20, 0, 1 << 16, 1 << 20);
 
+    private static final MemoryBudget ROOMY = new MemoryBudget(1 << 20, 4 << 20, 1 << 16, 1 << 20);
+
     private static final int CELLS = 3_072;
     private static final long OPENING_CREDIT = 1_000;
 
@@ -76,6 +79,7 @@ class AccountsTest {
                     store.checkScanFrom(owner);
                 }
                 if (random.nextInt(flushGap) == 0) {
+                    store.asRows = random.nextInt(8) == 0;
                     store.takeFlushFurther();
                 }
                 if (random.nextInt(15_000) == 0) {
@@ -89,6 +93,56 @@ class AccountsTest {
             store.flush();
             store.crash();
             owners.forEach(store::check);
+        }
+    }
+
+    /** Owners are few, and none has a carry, so most flushes write pages. A start may have fewer cells than they need. */
+    @Property(tries = 8, seed = "7", shrinking = ShrinkingMode.OFF)
+    void agreeWithAMapThroughPagesAndCrashes(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        List<byte[]> owners =
+                Stream.generate(() -> anyOwner(random)).limit(8_000).toList();
+        int crashesWithPages = 0;
+        try (Store store = new Store()) {
+            for (int round = 0; round < 12; round++) {
+                store.budget = ROOMY;
+                store.crash();
+                for (int turn = random.nextInt(3, 20); turn > 0; turn--) {
+                    for (int i = random.nextInt(200, 3_000); i > 0; i--) {
+                        byte[] owner = owners.get(random.nextInt(random.nextBoolean() ? 20 : owners.size()));
+                        store.post(owner, random.nextInt(-50, 100), random.nextInt(2));
+                    }
+                    if (random.nextInt(15) == 0) {
+                        store.ship(owners.get(random.nextInt(20)), null);
+                    }
+                    store.checkScanFrom(owners.get(turn));
+                    store.asRows = random.nextInt(8) == 0;
+                    store.takeFlushFurther();
+                }
+                store.budget = random.nextBoolean() ? TIGHT : ROOMY;
+                store.crash();
+                crashesWithPages += store.rows.hasPages() ? 1 : 0;
+                owners.forEach(store::check);
+                store.checkScanFrom(owners.get(round));
+                if (random.nextBoolean()) {
+                    store.asRows = true;
+                    store.flush();
+                }
+            }
+        }
+        assertThat(crashesWithPages).isPositive();
+    }
+
+    @Example
+    void noPageIsWrittenBeforeItsFormat() throws IOException {
+        try (Store store = new Store()) {
+            store.asRows = false;
+            for (int format : List.of(KnownCommands.PAGES_FORMAT - 1, KnownCommands.PAGES_FORMAT)) {
+                store.record.setFormat(format);
+                uuidShoppers(100).forEach(owner -> store.post(owner, 1, 0));
+                store.flush();
+                assertThat(store.rows.hasPages()).isEqualTo(format == KnownCommands.PAGES_FORMAT);
+            }
         }
     }
 
@@ -143,15 +197,17 @@ class AccountsTest {
     }
 
     @Example
-    void aLoadedRowNeverUndoesAChangeThatHasNoCell() {
-        AccountCells cache = new AccountCells(0, Arena.ofAuto());
-        byte[] owner = StorageKeys.owner("operator:rich");
-        long hash = StorageKeys.hash(owner);
-        cache.keep(owner, hash, rowOf(new Balance(1, 1, 0, 2)));
+    void aLoadedRowNeverUndoesAChangeThatHasNoCell() throws IOException {
+        try (Store store = new Store()) {
+            AccountCells cache = store.rows.accountCells();
+            byte[] owner = StorageKeys.owner("operator:rich");
+            long hash = StorageKeys.hash(owner);
+            cache.keep(owner, hash, rowOf(new Balance(1, 1, 0, 2)));
 
-        cache.offer(List.of(owner), List.of(rowOf(new Balance(1, 0, 0, 1))));
+            cache.offer(List.of(owner), List.of(rowOf(new Balance(1, 0, 0, 1))));
 
-        assertThat(cache.index().find(owner, hash)).isEqualTo(Cells.NONE);
+            assertThat(cache.index().find(owner, hash)).isEqualTo(Cells.NONE);
+        }
     }
 
     @Example
@@ -263,6 +319,8 @@ class AccountsTest {
         /** What a move would have been told since the last scan, by every other one. */
         private final Map<ByteString, Balance> told = new HashMap<>();
 
+        private MemoryBudget budget = TIGHT;
+        private boolean asRows = true;
         private GroupRecord.Builder record;
         private Table table;
         private Rows rows;
@@ -278,7 +336,8 @@ class AccountsTest {
         private void start() {
             table = new Table(database, Arena.ofAuto());
             record = Records.parse(GroupRecord.parser(), table, StorageKeys.SHARD).toBuilder();
-            rows = new Rows(table, record, TIGHT, Arena.ofAuto());
+            record.setFormat(KnownCommands.NEWEST_FORMAT);
+            rows = new Rows(table, record, budget, Arena.ofAuto());
             accounts = new Accounts(rows);
             warmup = new Warmup(database, rows, record.getRowHashes());
         }
@@ -347,8 +406,8 @@ class AccountsTest {
         void takeFlushFurther() {
             WriteBuffer writes = flushing;
             if (writes == null) {
-                rows.save();
-                table.put(StorageKeys.SHARD, record.setFormat(1).build().toByteArray());
+                rows.save(asRows);
+                table.put(StorageKeys.SHARD, record.build().toByteArray());
                 flushing = table.beginFlush();
                 setAside = new TreeMap<>(expected);
             } else if (writing == null) {
@@ -387,9 +446,24 @@ class AccountsTest {
             if (writing != null) {
                 writing.join();
                 onDisk = setAside;
+                if (!rows.hasPages()) {
+                    checkRowsOnDisk();
+                }
             }
             writing = null;
             flushing = null;
+        }
+
+        /** As whoever reads a checkpoint finds them. */
+        private void checkRowsOnDisk() {
+            NavigableMap<byte[], Balance> found = new TreeMap<>(Arrays::compareUnsigned);
+            database.scanUncached(
+                    StorageKeys.bucketsOf(RowKind.ACCOUNT),
+                    (key, value) -> found.put(key, Balance.ofRow(value)) == null);
+            assertThat(found.equals(onDisk)).as("each account has its row").isTrue();
+            assertThat(database.scanValues(StorageKeys.ACCOUNT_PAGES, _ -> false))
+                    .as("no page is left")
+                    .isTrue();
         }
 
         private Balance expectedOf(byte[] owner) {

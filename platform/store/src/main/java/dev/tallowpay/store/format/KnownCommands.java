@@ -73,6 +73,9 @@ public final class KnownCommands {
     /** From this one on, a flush may write accounts in pages, and leave their rows out of date. */
     public static final int PAGES_FORMAT = 9;
 
+    /** From this one on, the pages of history's indexes have columns of bits, and the filters of its keys have files of their own. */
+    public static final int INDEX_FORMAT = 9;
+
     /** From this one on, a command can have a list of numbers. Earlier replicas took it for a field of another type. */
     private static final int PACKED_FORMAT = 8;
 

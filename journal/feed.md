@@ -74,12 +74,18 @@ It did not find the skipped sales at first, in 137 short seeds. It now often sel
 
 So needless 400s have nearly tripled in runs that aim their losses at moves and ties. Fourteen of the short seeds made too few events for the last assertion, and their 400s are not counted. It removes no group and gives up no slot.
 
-### What is left
+### Stored losses
 
-[Format 8 stores losses](losses.md). That closed the two bugs which stood here, a loss followed by the group's removal and a move followed by `--give-up`, and gave events ids that outlast a loss. Two are **open**, and `FeedTest` shows each.
+[Format 8 stores losses](losses.md). That closed two bugs, a loss followed by the group's removal and a move followed by `--give-up`, and gave events ids that outlast a loss. A restore [is noted in the cluster's view](bugs/feed-cursor-misses-a-restore.md).
 
-- **A restore, and then the group's removal.** A restore accepts no loss, so it leaves no record, and a tie cannot count against a plain removal.
-- **Needless 400s** near a move or a tie, for which `FeedJudge` still has its two excuses.
+### Needless 400s
+
+The stamp that answers for the events given out was that of the reading, which is later than they are and is lost more easily. It is now that of [the last entry that posted one](bugs/feed-refuses-a-surviving-tie.md).
+
+**No cursor can be exact.** Give each of a group's 4,096 slots a number below 1,024. In round r the slots whose number is at least r sell once, and a reader has it all. Two such histories are the same up to some round, in which a slot sells in one of them, and never again in the other.
+Cut both before that round, so that the same data survives. A cursor serves any part within its own, so ask for that one slot: one history's cursor must get 400, and the other's must not. So all these histories need different cursors. That takes 40,960 bits, and 6,000 characters hold 36,000.
+
+That argument covers split cursors only. For a move, or a tie of a reader who is behind, an exact rule would need a stamp of each arrival and the order within a millisecond. [Both were weighed](losses.md#cursors), and neither is built. `FeedJudge` keeps its two excuses.
 
 ## What the tests found
 

@@ -38,7 +38,7 @@ A group that has gone back to before the upgrade raises its format just before t
 
 A strand remembers up to which time it has passed its slots' losses. The slot's holder refuses it in two cases that no log's stamps can show: the slot was replaced by a copy that ends before what the reader has had, or the strand's group is gone and had a loss that the witness cannot see.
 
-**Needless 400s stay.** We looked for an exact rule, and built none of these:
+**Needless 400s stay.** We looked for an exact rule. Only the first of these was built, [later](bugs/feed-refuses-a-surviving-tie.md):
 
 - The index of the last entry that posted an event cures ties only for a reader at the end, in a leader that has not restarted.
 - A stored stamp of each arrival breaks the rule by which a track inherits a witness, and so would trade needless 400s for missed ones.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a group's log could show a loss, and only to a cursor that had been read there.
 
-**Fix.** [Slots store their losses, and strands remember which they have passed.](../losses.md#cursors) A restore that is followed by a removal is still open.
+**Fix.** [Slots store their losses, and strands remember which they have passed.](../losses.md#cursors) A restore [needed another record](feed-cursor-misses-a-restore.md).
 
 **Tests.** `FeedTest`: two cases that were expected to fail now pass, and `aCreditThatIsPostedAgainInTheSameMillisecondDoesNotPassForTheLostOne` is new.
 

@@ -114,13 +114,18 @@ public final class FeedTracks {
         FeedTrack track = of(group);
         long arrivedMs = track.getArrived().getTimeMs();
         long postedMs = track.getWitness().getPostedMs();
-        long fromMs = Math.max(sinceMs, Math.max(arrivedMs, postedMs));
+        long fromMs = Math.max(sinceMs, reliedOnUntilMs(track));
         long doubtedMs = track.getWitness().getTied() || arrivedMs > postedMs ? Long.MAX_VALUE : postedMs;
         put(with(
                 track,
                 strandsOf(track).stream()
                         .map(strand -> strand.backTo(fromMs).doubtedUntil(doubtedMs))
                         .toList()));
+    }
+
+    /** The time of the last of its group's log entries on which the track may rest: its latest event, or the arrival of a slot. */
+    public static long reliedOnUntilMs(FeedTrack track) {
+        return Math.max(track.getArrived().getTimeMs(), track.getWitness().getPostedMs());
     }
 
     public void setAwaitsSlots(int group, boolean awaits) {

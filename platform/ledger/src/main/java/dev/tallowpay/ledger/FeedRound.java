@@ -42,6 +42,7 @@ final class FeedRound {
     private static final int PAGE_BYTES = 64 * 1024;
 
     private final Node node;
+    private final Restores restores;
     private final Exchange exchange;
     private final FeedTracks tracks;
     private final Deadline deadline;
@@ -55,8 +56,9 @@ final class FeedRound {
     /** Answers as the last group that has failed did. */
     private @Nullable Runnable failure;
 
-    private FeedRound(Node node, Exchange exchange) {
+    private FeedRound(Node node, Restores restores, Exchange exchange) {
         this.node = node;
+        this.restores = restores;
         this.exchange = exchange;
         ReadFeed read = exchange.request().getReadFeed();
         tracks = read.hasStart()
@@ -68,8 +70,8 @@ final class FeedRound {
         deadline = new Deadline(now + Math.min(LONGEST_WAIT_NANOS, left - left / 4));
     }
 
-    static void read(Node node, Exchange exchange) {
-        new FeedRound(node, exchange).begin();
+    static void read(Node node, Restores restores, Exchange exchange) {
+        new FeedRound(node, restores, exchange).begin();
     }
 
     private void begin() {
@@ -94,6 +96,7 @@ final class FeedRound {
         FeedQuery.Builder query = FeedQuery.newBuilder()
                 .setTrack(track)
                 .setBytes(bytes)
+                .setDoubtsWitness(track.getWitness().getPostedMs() > restores.keptThroughMs(track.getHistory()))
                 .setSinceMs(tracks.sinceMs())
                 .setNonce(ThreadLocalRandom.current().nextLong());
         byte[] body = Request.newBuilder()
@@ -108,12 +111,18 @@ final class FeedRound {
         FeedPage page = answer.getFindings().getFeed();
         events = events.concat(page.getEvents());
         more |= page.getMore();
-        tracks.put(page.getTrack());
+        tracks.put(page.getTrack().toBuilder()
+                .setHistory(restores.presentHistory())
+                .build());
         handovers.take(page);
     }
 
     /** The group was removed, or is younger than a restore. Its log cannot be asked, so it is taken for one that has lost its end. */
     private void inherit(FeedTrack track) {
+        if (FeedTracks.reliedOnUntilMs(track) > restores.keptThroughMs(track.getHistory())) {
+            cursorIsLost = true;
+            return;
+        }
         Runnable passOn = () -> {
             tracks.inherit(track.getGroup());
             handovers.takeGone(track.getGroup());

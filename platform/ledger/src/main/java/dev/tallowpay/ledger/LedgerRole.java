@@ -19,6 +19,7 @@ import java.util.Map;
 /** A ledger node: the rules for money, and the relay that carries credits between shards. It keeps no state. */
 public final class LedgerRole implements Role {
     private final Node node;
+    private final Restores restores;
     private final History history;
     private final LostOrders lostOrders;
     private final Checkouts checkouts;
@@ -27,8 +28,9 @@ public final class LedgerRole implements Role {
     private final Settlement settlement;
     private final CreditWatch credits;
 
-    private LedgerRole(Node node, Routing routing, long openingCredit, long heapBytes) {
+    private LedgerRole(Node node, Routing routing, long openingCredit, Restores restores, long heapBytes) {
         this.node = node;
+        this.restores = restores;
         var reads = new Background(node, Flow.EVENT_WAIT, openingCredit);
         var completeness = new Completeness(reads);
         history = new History(reads, completeness);
@@ -43,17 +45,17 @@ public final class LedgerRole implements Role {
     }
 
     /** Starts serving. {@code openingCredit} is the balance of a shopper whose account has not moved yet. */
-    public static Role start(Node node, long openingCredit) {
-        return start(node, openingCredit, Runtime.getRuntime().maxMemory());
+    public static Role start(Node node, long openingCredit, Restores restores) {
+        return start(node, openingCredit, restores, Runtime.getRuntime().maxMemory());
     }
 
     /** For a ledger that has only so much of its process's heap. */
-    public static Role start(Node node, long openingCredit, long heapBytes) {
+    public static Role start(Node node, long openingCredit, Restores restores, long heapBytes) {
         if (openingCredit < 0 || openingCredit > Limits.MAX_AMOUNT) {
             throw new IllegalArgumentException("the opening credit must be from 0 to " + Limits.MAX_AMOUNT);
         }
         var routing = new Routing(node);
-        LedgerRole role = new LedgerRole(node, routing, openingCredit, heapBytes);
+        LedgerRole role = new LedgerRole(node, routing, openingCredit, restores, heapBytes);
         node.serve(Exchange.service(node, routing, openingCredit, role::handle));
         node.advertise(Standing.SERVING);
         return role;
@@ -75,7 +77,7 @@ public final class LedgerRole implements Role {
             case READ_ACCOUNT -> readAccount(exchange);
             case READ_ORDER -> Orders.read(exchange);
             case READ_ANY_ORDER -> Orders.readAsItsMerchant(exchange);
-            case READ_FEED -> FeedRound.read(node, exchange);
+            case READ_FEED -> FeedRound.read(node, restores, exchange);
             case LIST_ORDERS -> Orders.list(exchange);
             case LIST_EVENTS -> history.listEvents(exchange);
             case WATCH -> history.watch(exchange);

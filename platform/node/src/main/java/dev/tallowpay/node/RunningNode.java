@@ -4,6 +4,7 @@ import dev.tallowpay.control.node.ViewCache;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.ledger.Restores;
 import dev.tallowpay.node.admin.Health;
 import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.config.SharedSettings;
@@ -104,7 +105,7 @@ final class RunningNode {
                 yield node -> gateway.start(node, assembly::edge, tracing);
             }
             case PRICING -> node -> plain(PricingRole.start(node, view.getSalt().toByteArray()));
-            case LEDGER -> node -> plain(LedgerRole.start(node, view.getSpec().getOpeningCredit()));
+            case LEDGER -> node -> plain(LedgerRole.start(node, view.getSpec().getOpeningCredit(), restoresOf(view)));
             case STORE ->
                 node -> new StoreCode(
                         node,
@@ -163,6 +164,12 @@ final class RunningNode {
 
     Role role() {
         return role;
+    }
+
+    private static Restores restoresOf(ClusterState view) {
+        return new Restores(view.getForksList().stream()
+                .map(fork -> new Restores.Restore(fork.getHistory(), fork.getKeptThroughMs()))
+                .toList());
     }
 
     private static TierCode plain(Role role) {

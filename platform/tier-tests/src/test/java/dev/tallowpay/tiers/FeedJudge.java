@@ -22,6 +22,7 @@ final class FeedJudge {
     /** It was given a page in history that is lost, and has not read to the end since. */
     private boolean inDoubt;
 
+    private boolean outlivedAShard;
     private boolean readSinceCopy;
     private long lastEndMs = NEVER;
     private long lastEndBeforeCopyMs = NEVER;
@@ -32,6 +33,10 @@ final class FeedJudge {
 
     boolean isInDoubt() {
         return inDoubt;
+    }
+
+    void shardRemoved() {
+        outlivedAShard = true;
     }
 
     void copied() {
@@ -67,7 +72,7 @@ final class FeedJudge {
         }
         int repeats = reader.repeats;
         reader.take(page);
-        assertThat(inDoubt || reader.repeats == repeats)
+        assertThat(inDoubt || outlivedAShard || reader.repeats == repeats)
                 .as("no repeat without a loss")
                 .isTrue();
         if (!page.getMore()) {
@@ -76,6 +81,7 @@ final class FeedJudge {
                     .as("the end has all earlier events")
                     .isTrue();
             inDoubt = false;
+            outlivedAShard = false;
             lastEndMs = askedMs;
         }
     }

@@ -111,6 +111,34 @@ final class FeedSimulation implements AutoCloseable {
         assertThat(truth().size()).isGreaterThan(steps / 5);
     }
 
+    /** Readers who have lain idle since some time around a cut come back after its restore, and a shard's removal. */
+    void restoreAndRemoveAShard() throws IOException {
+        world.time.pass(LONGEST_MOVE);
+        world.shards.forEach(shard -> shard.clockAheadMs += random.nextBoolean() ? -5_000 : 5_000);
+        sellAtHome(random.nextInt(4));
+        judges.stream().filter(_ -> random.nextBoolean()).forEach(this::catchUp);
+        World.Cut cut = world.cut(folder);
+        judges.forEach(FeedJudge::copied);
+        movesSinceCopies.clear();
+        sellAtHome(random.nextInt(3));
+        if (random.nextBoolean()) {
+            move(anyMove());
+            world.time.pass(LONGEST_MOVE);
+        }
+        judges.stream().filter(_ -> random.nextBoolean()).forEach(this::catchUp);
+
+        world.shards.forEach(shard -> shard.clockAheadMs -= 20_000);
+        world.restore(cut);
+        Set<Seen> kept = truth();
+        judges.forEach(judge -> judge.wentBack(kept));
+        makeMovesAgain();
+        sellAtHome(random.nextInt(3));
+        world.removeShard(2);
+        judges.forEach(FeedJudge::shardRemoved);
+
+        judges.forEach(this::readToTheEnd);
+    }
+
     int sum(ToIntFunction<FeedJudge> count) {
         return judges.stream().mapToInt(count).sum();
     }

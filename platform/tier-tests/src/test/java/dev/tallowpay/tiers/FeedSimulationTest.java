@@ -36,6 +36,20 @@ class FeedSimulationTest {
         }
     }
 
+    static LongStream shortSeeds() {
+        long first = Long.getLong("sim.first", 1);
+        return LongStream.range(first, first + Long.getLong("sim.seeds", 12));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("shortSeeds")
+    void soTheyDoAfterARestoreAndARemoval(long seed) throws IOException {
+        try (var simulation = new FeedSimulation(seed, folder, UnaryOperator.identity())) {
+            simulation.run(40, false);
+            simulation.restoreAndRemoveAShard();
+        }
+    }
+
     @Test
     void itFindsACursorThatIsNotChecked() {
         assertThatThrownBy(() -> run(query -> {

@@ -1,10 +1,11 @@
 package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallowpay.domain.FeedSlice;
+import dev.tallowpay.domain.FeedTracks;
 import dev.tallowpay.domain.OrderRef;
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
@@ -15,20 +16,26 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.AcceptLoss;
+import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Events;
-import dev.tallowpay.store.api.v4.Move;
+import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.MoveStep;
+import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Reopen;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.requests.TickRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +45,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator reads. {@link FeedSimulationTest} has the rest. */
@@ -130,37 +138,151 @@ class FeedTest extends Shop {
         assertRefusedBeforeTheEnd();
     }
 
-    /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
+    /** The cut is one that knows only a time before its true one, as that of an earlier release's backup does. */
     @Test
-    void butNotIfThatLossWasARestore(@TempDir Path dir) throws IOException {
+    void soItIsIfThatLossWasARestore(@TempDir Path dir) throws IOException {
         List<Shard.Rollback> copies = new ArrayList<>();
         sellTwiceInOneMillisecond(() -> copies.addAll(copyAll(dir)));
+        long soldMs = world.shards.get(1).timeMs();
         world.shards.get(1).clockAheadMs = 0;
         settle();
         readToTheEnd();
-        restore(copies);
+
+        world.restore(new World.Cut(copies, soldMs - 1, List.of()));
         removeTheMerchantsShard();
 
-        assertThatCode(this::readToTheEnd).as("this known issue seems cured").doesNotThrowAnyException();
+        assertRefusedBeforeTheEnd();
     }
 
-    /** Expected to fail: see "What is left" in journal/feed.md. It passes for as long as the bug shows. */
-    @Tag("known-issue")
+    /** The group's time would else be the reader's, though the merchant is back on one whose clock is behind. */
     @Test
-    void aCursorFromLostHistoryIsRefusedThoughBothItsEventsSurvive(@TempDir Path dir) throws IOException {
+    void aRestoreThatHasUndoneAMoveIsToldOnceItsTargetIsRemoved(@TempDir Path dir) throws IOException {
+        world.addShard();
+        World.Cut cut = world.cut(dir);
+        settle();
+        moveTheMerchantTo(2);
+        readToTheEnd();
+
+        world.shards.forEach(shard -> shard.clockAheadMs = -60_000);
+        world.restore(cut);
+        place(Calls.checkout(world.subjectOn(1, "shopper:near"), "after", merchant, "tea", 1, 100));
+        moveTheMerchantTo(2);
+        world.removeShard(2);
+
+        assertRefusedBeforeTheEnd();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCursorFromBeforeTwoRestoresOrFromBetweenThemOutlivesItsShard(boolean between, @TempDir Path dir)
+            throws IOException {
+        sellTwiceInOneMillisecond(() -> {});
+        world.shards.get(1).clockAheadMs = 0;
+        settle();
+        readToTheEnd();
+        world.restore(world.cut(dir));
+        settle();
+        if (between) {
+            place(buyTea("between", 1, 100));
+            settle();
+            readToTheEnd();
+        }
+        world.restore(world.cut(dir));
+        place(buyTea("after", 1, 100));
+        settle();
+
+        removeTheMerchantsShard();
+        readToTheEnd();
+
+        assertThat(reader.seen).hasSize(between ? 4 : 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aCreditThatARestorePostsAgainInTheSameMillisecondDoesNotPassForTheLostOne(
+            boolean readInAnotherRestore, boolean removed, @TempDir Path dir) throws IOException {
+        Shard merchants = world.shards.get(1);
+        String other = world.subjectOn(1, "merchant:o");
+        world.ask(Calls.setPrice(other, "p", "tea", 100));
+        place(buyTea("earlier", 1, 100));
+        settle();
+        merchants.host.freeze();
+        place(buyTea("k", 1, 100));
+        World.Cut cut = world.cut(dir);
+        if (readInAnotherRestore) {
+            world.restore(new World.Cut(
+                    world.cut(Files.createDirectory(dir.resolve("same"))).copies(), cut.timeMs(), List.of()));
+        }
+        sellDirectly(merchants, other);
+        long postedMs = world.nowMs() + 60_000;
+        deliverAt(postedMs, merchants);
+        readToTheEnd();
+        Optional<Events> first = merchants.eventsOf(merchant, 0);
+
+        merchants.host.freeze();
+        world.restore(cut);
+        deliverAt(postedMs, merchants);
+
+        assertThat(merchants.eventsOf(merchant, 0)).isEqualTo(first);
+        assertThat(reader.seen).hasSize(3);
+        if (removed) {
+            removeTheMerchantsShard();
+        }
+        assertRefusedBeforeTheEnd();
+    }
+
+    /** The shard need not be reachable. */
+    private void sellDirectly(Shard shard, String seller) {
+        var sale = dev.tallowpay.store.api.v4.Request.newBuilder().setOpeningCredit(World.OPENING_CREDIT);
+        sale.getCommandBuilder()
+                .getWriteBuilder()
+                .setOwner(Names.shopper(Party.SHOPPER.id(world.subjectOn(1, "shopper:near"))))
+                .setKey(Key.newBuilder().setText(Names.text("lost")))
+                .setEpoch(1)
+                .getCheckoutBuilder()
+                .setMerchant(Party.MERCHANT.id(seller))
+                .addLines(OrderLine.newBuilder().setSku("tea").setQuantity(1).setPrice(100));
+        assertThat(Trusted.parse(Answer.parser(), shard.serve(sale.build().toByteArray())))
+                .matches(answer -> answer.getDecision().hasApplied());
+    }
+
+    @Test
+    void aCursorFromLostHistoryGoesOnIfBothEventsOfItsLastMillisecondSurvive(@TempDir Path dir) throws IOException {
         Shard shard = world.shards.get(1);
         sellTwiceInOneMillisecond(() -> {});
-        Shard.Rollback copy = shard.copyTo(dir.resolve("copy"));
+        List<Shard.Rollback> copies = copyAll(dir);
         shard.clockAheadMs = 0;
         settle();
         readToTheEnd();
-        copy.run();
-        shard.elect();
 
-        assertThat(rejection(reader.request()))
-                .as("this known issue seems cured")
-                .isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
+        restore(copies);
+        place(buyTea("after", 1, 100));
+        settle();
+        readToTheEnd();
+
+        assertThat(reader.seen).hasSize(3);
+    }
+
+    /** Expected to fail: see "Needless 400s" in journal/feed.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aPartThatIsSplitOffIsRefusedForTheEventsOfAnother(@TempDir Path dir) throws IOException {
+        Shard.Rollback copy = world.shards.get(1).copyTo(dir.resolve("copy"));
+        place(Calls.checkout(world.subjectOn(1, "shopper:near"), "lost", merchant, "tea", 1, 100));
+        settle();
+        readToTheEnd();
+        copy.run();
+        world.shards.get(1).elect();
+
+        Request.Builder others = reader.request();
+        BitSet slots = FeedTracks.slotsOfPart(0, 1);
+        slots.clear(Placement.slotOf(merchant));
+        others.getReadFeedBuilder()
+                .setAfter(new FeedTracks(others.getReadFeed().getAfter())
+                        .within(slots)
+                        .toCursor());
+
+        assertThat(rejection(others)).as("this known issue seems cured").isEqualTo(Rejection.Reason.UNKNOWN_CURSOR);
     }
 
     @Test
@@ -177,15 +299,7 @@ class FeedTest extends Shop {
     }
 
     private void removeTheMerchantsShard() {
-        Shard removed = world.shards.get(1);
-        removed.give(Move.newBuilder()
-                .setSlots(removed.placement().slotsOf(1).toBytes())
-                .build());
-        for (int seconds = 0; !removed.placement().slotsOf(1).isEmpty(); seconds++) {
-            assertThat(seconds).as("seconds until it is drained").isLessThan(60);
-            world.time.pass(Duration.ofSeconds(1));
-        }
-        world.listShards(1);
+        world.removeShard(1);
     }
 
     private void assertRefusedBeforeTheEnd() {

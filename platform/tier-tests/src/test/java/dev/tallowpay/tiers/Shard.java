@@ -90,6 +90,10 @@ final class Shard implements AutoCloseable {
         return START_MS + time.elapsedMillis() + clockAheadMs;
     }
 
+    long timeMs() {
+        return state.timeMs();
+    }
+
     private void tick() {
         if (ticks) {
             command(Command.newBuilder().setTick(Tick.newBuilder().setEpoch(time.nanos() | 1)));

@@ -1,5 +1,7 @@
 package dev.tallowpay.tiers;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.domain.FeedReaders;
@@ -9,6 +11,7 @@ import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.ledger.Restores;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.pricing.PricingSettings;
@@ -27,6 +30,7 @@ import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.v4.Move;
 import dev.tallowpay.store.api.v4.ObjectRef;
 import dev.tallowpay.store.history.SectionSource;
+import dev.tallowpay.store.requests.TickRequest;
 import dev.tallowpay.store.state.LaggingHistory;
 import dev.tallowpay.store.state.PromptHistory;
 import dev.tallowpay.store.state.StateMachine;
@@ -90,9 +94,11 @@ final class World implements AutoCloseable {
     private final CreditWait credits;
     private final Map<Host, Integer> pricingOfGateways = new HashMap<>();
     final Map<ObjectRef, byte[]> archive = new ConcurrentHashMap<>();
+    private final List<Restores.Restore> restores = new ArrayList<>();
     private final boolean sealsLag;
     private Roster roster;
     private int attempts;
+    private int histories;
 
     World(long seed, int pricingNodes, int ledgerNodes, int shardCount) throws IOException {
         this(seed, pricingNodes, ledgerNodes, shardCount, PRICING);
@@ -143,6 +149,44 @@ final class World implements AutoCloseable {
                         .toList(),
                 roster.slots());
         rosterListeners.forEach(listener -> listener.accept(roster));
+    }
+
+    /** As a backup's cut does: brings all shards to one time, copies them, and ends that millisecond. */
+    Cut cut(Path into) throws IOException {
+        long timeMs = shards.stream().mapToLong(Shard::timeMs).max().orElseThrow();
+        List<Shard.Rollback> copies = new ArrayList<>();
+        for (Shard shard : shards) {
+            copies.add(shard.copyTo(into.resolve("cut-" + timeMs + "-" + copies.size())));
+            shard.serve(TickRequest.noEarlierThan(timeMs + 1).build().toByteArray());
+        }
+        return new Cut(copies, timeMs, List.copyOf(restores));
+    }
+
+    record Cut(List<Shard.Rollback> copies, long timeMs, List<Restores.Restore> restores) {}
+
+    void restore(Cut cut) throws IOException {
+        for (Shard.Rollback copy : cut.copies()) {
+            copy.run();
+        }
+        restores.clear();
+        restores.addAll(cut.restores());
+        restores.add(new Restores.Restore(++histories, cut.timeMs()));
+        shards.forEach(Shard::elect);
+        IntStream.range(0, ledgers.size()).forEach(this::restartLedger);
+        IntStream.range(0, pricing.size()).forEach(index -> restartPricing(index, PRICING));
+    }
+
+    /** Moves all slots of the last shard in the map to the first, and takes it out of the map. */
+    void removeShard(int last) {
+        Shard removed = shards.get(last);
+        for (int seconds = 0; !removed.placement().slotsOf(last).isEmpty(); seconds++) {
+            assertThat(seconds).as("seconds until it is drained").isLessThan(60);
+            removed.give(Move.newBuilder()
+                    .setSlots(removed.placement().slotsOf(last).toBytes())
+                    .build());
+            time.pass(Duration.ofSeconds(1));
+        }
+        listShards(last);
     }
 
     /** Begins to move the subject's slot, unless its shard is busy with another move . */
@@ -342,7 +386,9 @@ final class World implements AutoCloseable {
 
     private Member startLedger(int index) {
         FakeNode node = node(Tier.LEDGER, index);
-        return new Member(node.loop(), LedgerRole.start(node, OPENING_CREDIT, ledgerHeapBytes));
+        return new Member(
+                node.loop(),
+                LedgerRole.start(node, OPENING_CREDIT, new Restores(List.copyOf(restores)), ledgerHeapBytes));
     }
 
     private FakeNode node(Tier tier, int index) {

@@ -92,6 +92,7 @@ public final class Backup {
                     Contents.VERSION,
                     cut.id(),
                     cut.began().toString(),
+                    cluster.view().getFormat() >= Contents.DATED_FORMAT ? cut.timeMs() : null,
                     blueprint,
                     List.copyOf(Shards.each(cut.groups(), backup::copy).values()));
             backup.requireSameHistory(contents.byGroup(), last, cluster.view().getFoundingGroups(), out);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** The cut in a backup's folder, which stays locked until this is closed. */
@@ -36,6 +37,13 @@ public final class BackupCut implements SavedCut {
     @Override
     public Instant time() {
         return Instant.parse(contents.began());
+    }
+
+    @Override
+    public Instant datedThrough() {
+        return Optional.ofNullable(contents.datedThroughMs())
+                .map(Instant::ofEpochMilli)
+                .orElseGet(this::time);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster.cut;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tallowpay.cluster.seed.Blueprint;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,18 @@ import org.jspecify.annotations.Nullable;
  * What a backup consists of. Its fields are the format of backup.json.
  *
  * @param began every write that was acknowledged before this instant is in it
+ * @param datedThroughMs the cut by the groups' own time. Releases that know no format after 8 would refuse it
  */
 @JsonIgnoreProperties("places")
-record Contents(int version, String cut, String began, Blueprint cluster, List<Shard> shards) {
+record Contents(
+        int version,
+        String cut,
+        String began,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long datedThroughMs,
+        Blueprint cluster,
+        List<Shard> shards) {
     static final int VERSION = 2;
+    static final int DATED_FORMAT = 9;
 
     /**
      * A checkpoint, the replica that it came from, and the last log entry in it.

@@ -39,7 +39,7 @@ public final class Restore {
     }
 
     public static Result run(SavedCut cut, Path dir, Optional<String> host) throws IOException {
-        try (Seeding seeding = Seeding.begin(dir, cut.blueprint(), cut.id(), cut.time(), host)) {
+        try (Seeding seeding = Seeding.begin(dir, cut.blueprint(), cut.id(), cut.datedThrough(), host)) {
             Topology topology = seeding.cluster().topology();
             cut.requireFit(topology);
             List<Issuer> leftOut = cut.blueprint().access().issuers().stream()

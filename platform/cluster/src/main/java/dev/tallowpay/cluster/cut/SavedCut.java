@@ -18,6 +18,11 @@ public interface SavedCut extends Closeable {
     /** It holds every write that was acknowledged before this. */
     Instant time();
 
+    /** It holds every log entry that its group has dated up to then. */
+    default Instant datedThrough() {
+        return time();
+    }
+
     Blueprint blueprint();
 
     Set<Integer> groups();

@@ -18,6 +18,7 @@ import dev.tallowpay.cluster.start.Setup;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Fork;
 import dev.tallowpay.control.wire.Identity;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.control.wire.Spec;
@@ -174,6 +175,10 @@ public final class Seeding implements AutoCloseable {
                 .setOrigin(Origin.newBuilder()
                         .setCluster(saved.getIdentity().getCluster())
                         .setTimeMs(time.toEpochMilli()))
+                .addAllForks(saved.getForksList())
+                .addForks(Fork.newBuilder()
+                        .setHistory(HexFormat.fromHexDigits(drawn, 8, 16) | 1)
+                        .setKeptThroughMs(time.toEpochMilli()))
                 .setSalt(ByteString.copyFrom(Secrets.derive(folder, "salt " + cut)))
                 .build();
         folder.view().putPlan(charter);

@@ -82,6 +82,7 @@ class BackupFolderTest {
                 state == null ? 1 : Contents.VERSION,
                 cut,
                 Instant.ofEpochSecond(HexFormat.fromHexDigits(cut)).toString(),
+                null,
                 new Blueprint("", 1, 0, Map.of(), null, state),
                 List.of(new Contents.Shard(0, "store-0", 1, List.of(new Contents.Item("file", 0, blob))))));
         return blob;

@@ -13,6 +13,7 @@ import dev.tallowpay.cluster.topology.Host;
 import dev.tallowpay.cluster.topology.Topology;
 import dev.tallowpay.control.state.Views;
 import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Fork;
 import dev.tallowpay.control.wire.Group;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.files.Folders;
@@ -261,6 +262,18 @@ class BlueprintTest {
         Origin origin = Cluster.open(dir.resolve("new")).view().getOrigin();
         assertThat(origin.getCluster()).isEqualTo(prod.view().getIdentity().getCluster());
         assertThat(origin.getTimeMs()).isEqualTo(CUT.toEpochMilli());
+
+        Seeding.begin(
+                        dir.resolve("again"),
+                        Blueprint.of(Cluster.open(dir.resolve("new"))),
+                        "2",
+                        CUT.plusSeconds(1),
+                        Optional.empty())
+                .close();
+
+        List<Fork> forks = Cluster.open(dir.resolve("again")).view().getForksList();
+        assertThat(forks).map(Fork::getKeptThroughMs).containsExactly(CUT.toEpochMilli(), CUT.toEpochMilli() + 1_000);
+        assertThat(forks).map(Fork::getHistory).doesNotHaveDuplicates().doesNotContain(0);
     }
 
     @ParameterizedTest

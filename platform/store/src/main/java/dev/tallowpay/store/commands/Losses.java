@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 /** The {@link LossRecord} of every slot that is here, and what shoppers know of payments that they have lost. See journal/losses.md. */
 public final class Losses {
 
+    public final LastPostings postings;
     final KeylessSteps keyless;
     private final Rows rows;
     private final Holdings holdings;
@@ -40,6 +41,7 @@ public final class Losses {
     Losses(Rows rows, Table table, Holdings holdings, GroupRecord.Builder group) {
         this.rows = rows;
         keyless = new KeylessSteps(rows);
+        postings = new LastPostings(group);
         this.holdings = holdings;
         this.group = group;
         Arrays.setAll(bySlot, slot -> Records.parse(LossRecord.parser(), table, rowOf(slot)));
@@ -72,6 +74,7 @@ public final class Losses {
     /** Call before each of a merchant's entries is posted. Nobody has read the events of the present millisecond. */
     void notePosting(byte[] merchant) {
         int slot = StorageKeys.slot(merchant);
+        postings.note(slot);
         if (!hasLastingIds.get(slot) && areStored()) {
             put(
                     slot,

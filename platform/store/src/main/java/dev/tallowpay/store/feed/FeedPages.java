@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.FeedTrack;
 import dev.tallowpay.store.api.v4.FeedWitness;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
+import dev.tallowpay.store.api.v4.LogStamp;
 import dev.tallowpay.store.api.v4.LossRecord;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.cold.Fetch;
@@ -87,7 +88,7 @@ public final class FeedPages {
             return Answers.rejected(Rejection.Reason.UNKNOWN_CURSOR);
         }
         if (!check.isInTheLog(track.getSeen())) {
-            OptionalLong keptUntilMs = check.keptUntilMs(track);
+            OptionalLong keptUntilMs = check.keptUntilMs(track, query.getDoubtsWitness());
             if (keptUntilMs.isEmpty()) {
                 return Answers.rejected(Rejection.Reason.UNKNOWN_CURSOR);
             }
@@ -163,6 +164,7 @@ public final class FeedPages {
         private final List<Strand> moved = new ArrayList<>();
         private final List<LossRecord> losses = parts.losses.snapshot();
         private final long checkedMs = parts.losses.latestMs();
+        private final LogStamp lastPosting;
         private final FeedPage.Builder page = FeedPage.newBuilder();
 
         Reading(FeedTrack track, List<Strand> strands) {
@@ -171,6 +173,7 @@ public final class FeedPages {
             Placement placement = parts.holdings.placement();
             int number = parts.holdings.number();
             BitSet asked = Strand.slotsOf(strands);
+            lastPosting = check.lastPosting(asked);
             for (int slot = asked.nextSetBit(0); slot >= 0; slot = asked.nextSetBit(slot + 1)) {
                 if (placement.shardOfSlot(slot) == number) {
                     held.set(slot);
@@ -204,7 +207,9 @@ public final class FeedPages {
             FeedWitness latest = sweep.draft.witness();
             if (latest != null) {
                 TrackCheck.noteGivenOut(
-                        latest, page.setEvents(sweep.draft.finish(losses)).getTrackBuilder());
+                        latest,
+                        lastPosting,
+                        page.setEvents(sweep.draft.finish(losses)).getTrackBuilder());
             }
             List<Strand> after = new ArrayList<>(served);
             after.remove(window.strand);

@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.commands.Parts;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.table.StorageKeys;
+import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
@@ -28,17 +29,18 @@ record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<Optional
     }
 
     /** For a track whose last reading is lost: the time of such a point. Empty if none covers all that was given out. */
-    OptionalLong keptUntilMs(FeedTrack track) {
+    OptionalLong keptUntilMs(FeedTrack track, boolean doubtsWitness) {
         if (!isInTheLog(track.getArrived())) {
             return OptionalLong.empty();
         }
-        long stampedMs = Math.max(
-                track.getArrived().getTimeMs(),
-                isInTheLog(track.getDelivered()) ? track.getDelivered().getTimeMs() : 0);
-        if (!track.hasWitness() || track.getWitness().getPostedMs() < stampedMs) {
-            return OptionalLong.of(stampedMs);
+        long arrivedMs = track.getArrived().getTimeMs();
+        long deliveredMs =
+                isInTheLog(track.getDelivered()) ? track.getDelivered().getTimeMs() : 0;
+        long postedMs = track.getWitness().getPostedMs();
+        if (!track.hasWitness() || postedMs < arrivedMs || postedMs <= deliveredMs) {
+            return OptionalLong.of(Math.max(arrivedMs, deliveredMs));
         }
-        return isLastOfAllAndInTheLog(track)
+        return !doubtsWitness && isLastOfAllAndInTheLog(track)
                 ? OptionalLong.of(track.getWitness().getPostedMs())
                 : OptionalLong.empty();
     }
@@ -61,12 +63,8 @@ record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<Optional
 
     /** For a track that has passed. */
     FeedTrack.Builder stamped(FeedTrack track) {
-        long index = group.getAppliedIndex();
-        LogStamp now = LogStamp.newBuilder()
-                .setIndex(index)
-                .setChecksum(checksumOfEntry.apply(index).orElse(0))
-                .setTimeMs(group.getTimeMs())
-                .build();
+        LogStamp now = withChecksum(
+                LogStamp.newBuilder().setIndex(group.getAppliedIndex()).setTimeMs(group.getTimeMs()));
         FeedTrack.Builder stamped = track.toBuilder().setSeen(now);
         long arrivals = parts.holdings.arrivals();
         if (arrivals != track.getArrivals()) {
@@ -75,10 +73,20 @@ record TrackCheck(Parts parts, GroupRecordOrBuilder group, LongFunction<Optional
         return isInTheLog(track.getSeen()) || isInTheLog(track.getDelivered()) ? stamped : stamped.setDelivered(now);
     }
 
+    /** The earliest entry that is known to follow all events which were posted in these slots here. */
+    LogStamp lastPosting(BitSet slots) {
+        return withChecksum(parts.losses.postings.among(slots));
+    }
+
+    private LogStamp withChecksum(LogStamp.Builder entry) {
+        return entry.setChecksum(checksumOfEntry.apply(entry.getIndex()).orElse(0))
+                .build();
+    }
+
     /** Notes a page's latest event in a track that is {@link #stamped}. */
-    static void noteGivenOut(FeedWitness event, FeedTrack.Builder track) {
+    static void noteGivenOut(FeedWitness event, LogStamp lastPosting, FeedTrack.Builder track) {
         if (event.getPostedMs() >= track.getDelivered().getTimeMs()) {
-            track.setDelivered(track.getSeen());
+            track.setDelivered(lastPosting);
         }
         FeedWitness earlier = track.getWitness();
         if (!track.hasWitness() || event.getPostedMs() > earlier.getPostedMs()) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.tiers.bench;
 
 import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.ledger.Restores;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.Peer;
@@ -40,7 +41,7 @@ final class LinkedTiers implements AutoCloseable {
         }
         roster = new Roster(peers);
         store = start(Tier.STORE, node -> node.serve(new AgreeableStore()));
-        ledger = start(Tier.LEDGER, node -> LedgerRole.start(node, 100_000_000));
+        ledger = start(Tier.LEDGER, node -> LedgerRole.start(node, 100_000_000, Restores.NONE));
         pricing = start(Tier.PRICING, node -> PricingRole.start(node, SECRET));
         gateway = start(Tier.GATEWAY, _ -> {});
     }

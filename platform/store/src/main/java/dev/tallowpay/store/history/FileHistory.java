@@ -64,6 +64,10 @@ public final class FileHistory implements History {
     private long changesGiven;
 
     private long changesMade;
+
+    /** The applying thread's. A seal takes it along, since all replicas must write a segment alike. */
+    private int format;
+
     private volatile long lastSeal;
     private volatile long sizeBytes;
     private volatile boolean inUse;
@@ -183,13 +187,15 @@ public final class FileHistory implements History {
 
     @Override
     public void enterFormat(int format) {
+        this.format = format;
         writer.enterFormat(format);
     }
 
     @Override
     public void seal(long segment, long baseMs, IntFunction<SlotItems> ownersOfSlot) {
         lastSeal = changesGiven + 1;
-        change(SEAL_BYTES, () -> writer.seal(segment, baseMs, ownersOfSlot));
+        int formatOfSegment = format;
+        change(SEAL_BYTES, () -> writer.seal(segment, baseMs, formatOfSegment, ownersOfSlot));
         queue.add(this::publish);
     }
 

@@ -83,7 +83,7 @@ public interface History extends AutoCloseable {
     /** For one who reads whole slots. */
     BlockSnapshot blocks();
 
-    /** From now on its indexes may have what only this format has. */
+    /** The segments that are sealed from now on are of this format, and its indexes may have what only that has. */
     default void enterFormat(int format) {}
 
     /**

@@ -118,7 +118,7 @@ final class HistoryWriter implements AutoCloseable {
                 runs.current());
     }
 
-    void seal(long segment, long baseMs, IntFunction<SlotItems> ownersOfSlot) throws IOException {
+    void seal(long segment, long baseMs, int format, IntFunction<SlotItems> ownersOfSlot) throws IOException {
         if (segment < sealedBefore) {
             return;
         }
@@ -130,7 +130,7 @@ final class HistoryWriter implements AutoCloseable {
                 file.write(frame.array(), frame.offset(), frame.length());
                 return Math.toIntExact(file.size() - frame.length());
             };
-            Sections sections = new Sections(baseMs);
+            Sections sections = new Sections(baseMs, format);
             List<SlotExtent> grown = new ArrayList<>();
             for (int slot = 0; slot < Placement.SLOTS; slot++) {
                 SlotItems owners = ownersOfSlot.apply(slot);

@@ -47,8 +47,8 @@ sealed interface Question<T> {
         }
 
         @Override
-        public OwnerPart excerpt(OwnerPart part) throws IOException {
-            return part;
+        public OwnerPart excerpt(OwnerPart part) {
+            return part.onlyKey(key);
         }
 
         @Override

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of a cursor whose event is only in the archive. */
 @ParameterizedClass(name = "format {0}")
-@ValueSource(ints = {KnownCommands.RECORD_FORMAT - 1, KnownCommands.RECORD_FORMAT})
+@ValueSource(ints = {KnownCommands.RECORD_FORMAT - 1, KnownCommands.RECORD_FORMAT, KnownCommands.NEWEST_FORMAT})
 class ArchivedCursorTest {
     private static final Party MERCHANT = Names.merchant("m");
     private static final Entry FIRST = payout(1);

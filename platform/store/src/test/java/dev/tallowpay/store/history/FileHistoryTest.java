@@ -16,6 +16,7 @@ import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.files.BadFileException;
 import dev.tallowpay.store.recent.Sales;
 import java.io.IOException;
@@ -53,7 +54,7 @@ class FileHistoryTest {
         opened.forEach(FileHistory::close);
     }
 
-    /** Two groups. The second has two replicas, which save and restart at different times. */
+    /** Two groups. The second has two replicas, which save and restart at different times. The format rises meanwhile. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void answersAsListsDoAcrossSealsRestartsMovesAndArchiving(long seed) throws IOException {
@@ -64,6 +65,8 @@ class FileHistoryTest {
         for (int step = 0; step < 60; step++) {
             int replica = random.nextInt(3);
             int group = Math.min(replica, 1);
+            int format = step < 20 ? 8 : KnownCommands.NEWEST_FORMAT;
+            Stream.of(all).forEach(history -> history.enterFormat(format));
             FileHistory[] replicas = Arrays.copyOfRange(all, group, 1 + 2 * group);
             switch (random.nextInt(7)) {
                 case 0 -> {

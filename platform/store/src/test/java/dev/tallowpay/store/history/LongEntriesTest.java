@@ -24,8 +24,12 @@ class LongEntriesTest {
     private static final int ENTRY_BYTES = 13_000;
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void aReadIsBoundedInBytes(boolean archived, boolean newestFirst, @TempDir Path dir) throws IOException {
+    @CsvSource({
+        "false, false, 8", "false, true, 8", "true, false, 8", "true, true, 8",
+        "false, false, 9", "false, true, 9", "true, false, 9", "true, true, 9"
+    })
+    void aReadIsBoundedInBytes(boolean archived, boolean newestFirst, int format, @TempDir Path dir)
+            throws IOException {
         List<Entry> all =
                 IntStream.range(0, ENTRIES).mapToObj(LongEntriesTest::entry).toList();
         FakeArchive archive = new FakeArchive();
@@ -35,6 +39,7 @@ class LongEntriesTest {
             return archive.read(object, offset, bytes, check);
         };
         try (FileHistory history = FileHistory.open(dir, "", 256 << 10, counted, () -> 1, Duration.ZERO)) {
+            history.enterFormat(format);
             history.seal(
                     0,
                     5,

@@ -116,7 +116,7 @@ class SectionsTest {
             frames.add(new BlockFrame(frame.toByteArray()));
             return 0;
         });
-        new Sections(BASE_MS).write(7, 100, SlotHistory.of(owners), indexer);
+        new Sections(BASE_MS, 8).write(7, 100, SlotHistory.of(owners), indexer);
         return frames;
     }
 

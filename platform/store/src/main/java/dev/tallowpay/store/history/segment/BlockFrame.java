@@ -1,12 +1,15 @@
 package dev.tallowpay.store.history.segment;
 
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Block;
 import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.files.FinishedFile;
+import dev.tallowpay.store.requests.Parties;
+import dev.tallowpay.store.table.Records;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,23 +75,33 @@ public record BlockFrame(byte[] bytes) {
         return checksumIn(Span.of(bytes));
     }
 
-    /** Its entries are as they are stored: dated from its base, and without the serials that follow from their keys. */
+    /** Its entries are as a plain block has them: dated from its base, and without the serials that follow from their keys. */
     public Block parse() throws IOException {
-        return Block.parser().parseFrom(bytes, BODY_AT, bytes.length - OVERHEAD);
+        BlockBody body = body();
+        FieldWriter block = new FieldWriter().integer(Block.BASE_MS_FIELD_NUMBER, body.baseMs());
+        while (body.nextPart()) {
+            block.begin(Block.OWNERS_FIELD_NUMBER)
+                    .begin(OwnerHistory.OWNER_FIELD_NUMBER)
+                    .presentSpan(body.role(), body.id())
+                    .end();
+            OwnerPart part = body.part();
+            block.integer(OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER, part.firstSequence());
+            for (long sequence = part.firstSequence(); sequence < part.endSequence(); sequence++) {
+                block.presentSpan(OwnerHistory.ENTRIES_FIELD_NUMBER, part.plain(sequence));
+            }
+            part.keys().forEach(settled -> block.presentSpan(OwnerHistory.KEYS_FIELD_NUMBER, settled));
+            block.end();
+        }
+        return Block.parseFrom(block.finish());
     }
 
     /** What the block has of one owner, as it was before it was stored. */
     public OwnerPart partOf(Party owner) {
-        byte[] wanted = owner.toByteArray();
-        long baseMs = 0;
-        for (WireFields block = body(); block.next(); ) {
-            if (block.number == Block.BASE_MS_FIELD_NUMBER) {
-                baseMs = block.varint;
-                continue;
-            }
-            WireFields first = block.inner();
-            if (first.next() && Arrays.equals(bytes, first.from, first.until, wanted, 0, wanted.length)) {
-                return new OwnerPart(block.inner(), baseMs);
+        int role = owner.getRoleCase().getNumber();
+        Span id = FieldReader.spanOf(Span.of(owner.toByteArray()), role);
+        for (BlockBody body = body(); body.nextPart(); ) {
+            if (body.role() == role && body.id().hasBytesOf(id)) {
+                return body.part();
             }
         }
         return OwnerPart.NONE;
@@ -96,24 +109,17 @@ public record BlockFrame(byte[] bytes) {
 
     /** When its segment began. */
     public long baseMs() {
-        WireFields block = body();
-        return block.next() && block.number == Block.BASE_MS_FIELD_NUMBER ? block.varint : 0;
+        return body().baseMs();
     }
 
     public record MerchantsPart(Span id, OwnerPart part) {}
 
-    /** In the block's order. */
+    /** In the block's order, in which no merchant follows a shopper. */
     public List<MerchantsPart> merchants() {
         List<MerchantsPart> merchants = new ArrayList<>();
-        long baseMs = baseMs();
-        for (WireFields block = body(); block.next(); ) {
-            WireFields first = block.inner();
-            if (block.number == Block.OWNERS_FIELD_NUMBER && first.next()) {
-                WireFields role = first.inner();
-                if (role.next() && role.number == Party.MERCHANT_FIELD_NUMBER) {
-                    merchants.add(new MerchantsPart(
-                            new Span(bytes, role.from, role.until - role.from), new OwnerPart(block.inner(), baseMs)));
-                }
+        for (BlockBody body = body(); body.nextPart() && body.role() != Party.SHOPPER_FIELD_NUMBER; ) {
+            if (body.role() == Party.MERCHANT_FIELD_NUMBER) {
+                merchants.add(new MerchantsPart(Span.of(body.id().toByteArray()), body.part()));
             }
         }
         return merchants;
@@ -121,30 +127,27 @@ public record BlockFrame(byte[] bytes) {
 
     public void visit(BlockVisitor visitor) throws IOException {
         EntryNames names = new EntryNames();
-        long baseMs = 0;
-        for (WireFields block = body(); block.next(); ) {
-            baseMs = block.number == Block.BASE_MS_FIELD_NUMBER ? block.varint : baseMs;
-            long sequence = 0;
-            for (WireFields part = block.inner(); part.next(); ) {
-                switch (part.number) {
-                    case OwnerHistory.OWNER_FIELD_NUMBER -> {
-                        Party owner = part.parse(Party.parser());
-                        visitor.owner(
-                                Span.of(Names.subject(owner)),
-                                owner.getRoleCase().getNumber());
-                    }
-                    case OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER -> sequence = part.varint;
-                    case OwnerHistory.ENTRIES_FIELD_NUMBER ->
-                        visitor.entry(sequence++, names.read(bytes, part.from, part.until, baseMs));
-                    default -> visitor.key(part.parse(SettledKey.parser()));
-                }
+        FieldWriter party = new FieldWriter();
+        for (BlockBody body = body(); body.nextPart(); ) {
+            visitor.owner(
+                    Parties.subjectOf(party.presentSpan(body.role(), body.id()).lend()), body.role());
+            OwnerPart part = body.part();
+            for (long sequence = part.firstSequence(); sequence < part.endSequence(); sequence++) {
+                Span entry = part.plain(sequence);
+                visitor.entry(
+                        sequence,
+                        names.read(entry.array(), entry.offset(), entry.offset() + entry.length(), body.baseMs()));
             }
+            part.keys().forEach(settled -> visitor.key(Records.parse(SettledKey.parser(), settled)));
         }
         visitor.block(Span.of(bytes));
     }
 
-    private WireFields body() {
-        return new WireFields(bytes, BODY_AT, bytes.length - Integer.BYTES);
+    private BlockBody body() {
+        int end = bytes.length - Integer.BYTES;
+        return end > BODY_AT && bytes[BODY_AT] == PackedBlock.MARK
+                ? new PackedBlock(bytes, BODY_AT, end)
+                : new PlainBlock(bytes, BODY_AT, end);
     }
 
     private static int checksumOf(byte[] bytes, int offset, int length) {

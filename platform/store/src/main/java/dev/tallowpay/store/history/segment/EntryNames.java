@@ -1,6 +1,6 @@
 package dev.tallowpay.store.history.segment;
 
-import static com.google.protobuf.CodedInputStream.decodeZigZag64;
+import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.rpc.wire.FieldWriter;
@@ -24,84 +24,35 @@ public final class EntryNames {
             .map(party -> Parties.subjectOf(Span.of(party)).toByteArray())
             .toArray(byte[][]::new);
 
-    private final WireFields fields = new WireFields(new byte[0], 0, 0);
-    private byte[] bytes = {};
-    private Entry.Kind kind = Entry.Kind.ORDER;
-    private long timeMs;
-    private long change;
-    private long transitMs;
-    private int afterTime;
-    private int counterpartyAt;
-    private int counterpartyBytes;
-    private int serialAt;
-    private int serialBytes;
-    private int keyAt;
-    private int keyBytes;
+    final EntryFields fields = new EntryFields();
+    private final WireFields party = new WireFields(new byte[0], 0, 0);
 
     /** Null until it is worked out. */
     private byte @Nullable [] derivedSerial;
 
     /** The entry's time is counted from {@code baseMs}. */
     EntryNames read(byte[] array, int from, int until, long baseMs) {
-        bytes = array;
-        kind = Entry.Kind.ORDER;
-        timeMs = baseMs;
-        change = 0;
-        transitMs = 0;
-        afterTime = from;
-        counterpartyBytes = 0;
-        serialBytes = 0;
-        keyBytes = 0;
-        counterpartyAt = from;
-        serialAt = from;
+        fields.read(array, from, until, baseMs);
         derivedSerial = null;
-        WireFields field = fields;
-        for (field.reset(array, from, until); field.next(); ) {
-            switch (field.number) {
-                case Entry.KIND_FIELD_NUMBER -> {
-                    kind = Entry.Kind.forNumber((int) field.varint);
-                    afterTime = field.until;
-                }
-                case Entry.TIME_MS_FIELD_NUMBER -> {
-                    timeMs = baseMs + decodeZigZag64(field.varint);
-                    afterTime = field.until;
-                }
-                case Entry.COUNTERPARTY_FIELD_NUMBER -> {
-                    counterpartyAt = field.from;
-                    counterpartyBytes = (int) field.varint;
-                }
-                case Entry.SERIAL_FIELD_NUMBER -> {
-                    serialAt = field.from;
-                    serialBytes = (int) field.varint;
-                }
-                case Entry.KEY_FIELD_NUMBER -> {
-                    keyAt = field.from;
-                    keyBytes = (int) field.varint;
-                }
-                case Entry.CHANGE_FIELD_NUMBER -> change = decodeZigZag64(field.varint);
-                case Entry.TRANSIT_MS_FIELD_NUMBER -> transitMs = decodeZigZag64(field.varint);
-                default -> {}
-            }
-        }
         return this;
     }
 
     public Entry.Kind kind() {
-        return kind;
+        return Entry.Kind.forNumber(fields.kind);
     }
 
     /** A serialized {@code Party}. */
     public Span counterparty() {
-        return new Span(bytes, counterpartyAt, counterpartyBytes);
+        return new Span(fields.bytes, fields.partyAt, fields.partyEnd - fields.partyAt);
     }
 
     public boolean hasKey() {
-        return keyBytes > 0;
+        return fields.keyAt < fields.keyEnd;
     }
 
     /** The one that it holds, or else its key's. */
     public Span serial() throws InvalidProtocolBufferException {
-        return serial(serialBytes == 0 && hasKey());
+        return serial(!holdsASerial() && hasKey());
     }
 
     /** It must have a key. */
@@ -115,46 +66,50 @@ public final class EntryNames {
 
     public long digest(EventDigests digests) throws InvalidProtocolBufferException {
         Span serial = serial();
-        digests.begin(kind.getNumber(), timeMs, change).add(serial.array(), serial.offset(), serial.length());
-        fields.reset(bytes, counterpartyAt, counterpartyAt + counterpartyBytes);
-        if (fields.next()) {
-            byte[] prefix = PREFIXES[fields.number];
-            digests.add(prefix, 0, prefix.length).add(bytes, fields.from, fields.until - fields.from);
+        digests.begin(fields.kind, fields.timeMs, fields.change).add(serial.array(), serial.offset(), serial.length());
+        party.reset(fields.bytes, fields.partyAt, fields.partyEnd);
+        if (party.next()) {
+            byte[] prefix = PREFIXES[party.number];
+            digests.add(prefix, 0, prefix.length).add(fields.bytes, party.from, party.until - party.from);
         }
-        return digests.end(transitMs);
+        return digests.end(fields.transitMs);
     }
 
-    long timeMs() {
-        return timeMs;
+    /** Whether a block leaves out the serial that it holds. */
+    boolean hasSpareSerial() throws InvalidProtocolBufferException {
+        return holdsASerial() && hasSerialOfItsKey();
     }
 
-    /** Where its fields but the kind and the time begin. */
-    int afterTime() {
-        return afterTime;
+    /** As a plain block has it: dated from the block's base, and without a serial that follows from its key. It makes room. */
+    void writePlain(long baseMs, BlockBuffer out) throws InvalidProtocolBufferException {
+        out.makeRoom(fields.end - fields.afterTime);
+        out.number(Entry.KIND_FIELD_NUMBER, fields.kind);
+        out.number(Entry.TIME_MS_FIELD_NUMBER, encodeZigZag64(fields.timeMs - baseMs));
+        out.copy(fields.bytes, fields.afterTime, hasSpareSerial() ? fields.afterHeldChange : fields.serialEnd);
+        out.copy(fields.bytes, fields.serialEnd, fields.end);
     }
 
-    Span storedSerial() {
-        return new Span(bytes, serialAt, serialBytes);
+    private boolean holdsASerial() {
+        return fields.serialAt < fields.serialEnd;
     }
 
     /** An order's serial is always that of its key, which saves a checkout a SHA-256. */
     private boolean holdsItsKeysSerial() {
-        return kind == Entry.Kind.ORDER && serialBytes > 0;
+        return fields.kind == Entry.Kind.ORDER_VALUE && holdsASerial();
     }
 
     /** It makes its result in one place, so that the compiler can do without the object. */
     private Span serial(boolean derived) throws InvalidProtocolBufferException {
-        byte[] array = derived ? derivedSerial() : bytes;
-        int at = derived ? 0 : serialAt;
-        int length = derived ? array.length : serialBytes;
+        byte[] array = derived ? derivedSerial() : fields.bytes;
+        int at = derived ? 0 : fields.serialAt;
+        int length = derived ? array.length : fields.serialEnd - fields.serialAt;
         return new Span(array, at, length);
     }
 
     private byte[] derivedSerial() throws InvalidProtocolBufferException {
         if (derivedSerial == null) {
-            derivedSerial = Names.serial(
-                            Key.parser().parseFrom(bytes, keyAt, keyBytes).getText())
-                    .toByteArray();
+            Key key = Key.parser().parseFrom(fields.bytes, fields.keyAt, fields.keyEnd - fields.keyAt);
+            derivedSerial = Names.serial(key.getText()).toByteArray();
         }
         return derivedSerial;
     }

@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
-import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.api.v4.Text;
-import java.io.ByteArrayOutputStream;
+import dev.tallowpay.store.table.Records;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,60 +22,43 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** An owner's entries and keys in one block. It parses only those that are asked for. */
+/** An owner's entries and keys in one block. It parses only those that are asked for. It is for one thread, unless it is a copy. */
 public final class OwnerPart {
-    public static final OwnerPart NONE = new OwnerPart(new WireFields(new byte[0], 0, 0), 0);
-
-    private record Range(int from, int until) {
-        int length() {
-            return until - from;
-        }
-    }
+    public static final OwnerPart NONE = new OwnerPart(0, 0, new PlainEntries(List.of()), List.of());
 
     private static final int HEAP_OF_A_PART = 256;
-    private static final int HEAP_OF_A_RANGE = 32;
-    private static final Range LEFT_OUT = new Range(-1, -1);
+    private static final int HEAP_OF_AN_ITEM = 48;
 
-    private final byte[] bytes;
     private final long baseMs;
     private final long firstSequence;
-    private final List<Range> entries = new ArrayList<>();
-    private final List<Range> keys = new ArrayList<>();
+    private final StoredEntries entries;
+    private final List<Span> keys;
 
-    OwnerPart(WireFields history, long baseMs) {
+    OwnerPart(long baseMs, long firstSequence, StoredEntries entries, List<Span> keys) {
         this.baseMs = baseMs;
-        bytes = history.bytes;
-        long first = 0;
-        while (history.next()) {
-            switch (history.number) {
-                case OwnerHistory.FIRST_SEQUENCE_FIELD_NUMBER -> first = history.varint;
-                case OwnerHistory.ENTRIES_FIELD_NUMBER -> entries.add(new Range(history.from, history.until));
-                case OwnerHistory.KEYS_FIELD_NUMBER -> keys.add(new Range(history.from, history.until));
-                default -> {}
-            }
-        }
-        firstSequence = first;
-    }
-
-    private OwnerPart(OwnerPart whole, LongPredicate wanted) {
-        baseMs = whole.baseMs;
-        firstSequence = whole.firstSequence;
-        ByteArrayOutputStream kept = new ByteArrayOutputStream();
-        for (Range entry : whole.entries) {
-            if (wanted.test(firstSequence + entries.size())) {
-                int from = kept.size();
-                kept.write(whole.bytes, entry.from(), entry.length());
-                entries.add(new Range(from, kept.size()));
-            } else {
-                entries.add(LEFT_OUT);
-            }
-        }
-        bytes = kept.toByteArray();
+        this.firstSequence = firstSequence;
+        this.entries = entries;
+        this.keys = keys;
     }
 
     /** A small copy, of which only the entries with these sequences may be asked. */
     public OwnerPart only(LongPredicate wanted) {
-        return new OwnerPart(this, wanted);
+        return only(wanted, List.of());
+    }
+
+    /** A small copy, of which only this key may be asked. */
+    public OwnerPart onlyKey(Text key) {
+        long sequence = firstSequence + placeOf(key);
+        Span settled = settled(key);
+        return only(each -> each == sequence, settled == null ? List.of() : List.of(Span.of(settled.toByteArray())));
+    }
+
+    private OwnerPart only(LongPredicate wanted, List<Span> keptKeys) {
+        List<Span> kept = new ArrayList<>(entries.size());
+        for (int i = 0; i < entries.size(); i++) {
+            kept.add(wanted.test(firstSequence + i) ? Span.of(entries.plain(i).toByteArray()) : Span.EMPTY);
+        }
+        return new OwnerPart(baseMs, firstSequence, new PlainEntries(kept), keptKeys);
     }
 
     public long firstSequence() {
@@ -86,18 +69,24 @@ public final class OwnerPart {
         return firstSequence + entries.size();
     }
 
-    /** As it is stored. */
+    /** In a plain block. */
     public int bytesOf(long sequence) {
-        return entries.get((int) (sequence - firstSequence)).length();
+        return plain(sequence).length();
     }
 
-    /** Of the array that it keeps: a whole block, or in a copy only the wanted entries. */
+    /** Of a copy's entries. */
     public int keptBytes() {
-        return bytes.length;
+        int bytes = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            bytes += entries.plain(i).length();
+        }
+        return bytes;
     }
 
+    /** Of a copy. */
     public int heapBytes() {
-        return HEAP_OF_A_PART + bytes.length + HEAP_OF_A_RANGE * (entries.size() + keys.size());
+        int keyBytes = keys.stream().mapToInt(Span::length).sum();
+        return HEAP_OF_A_PART + keptBytes() + keyBytes + HEAP_OF_AN_ITEM * (entries.size() + keys.size());
     }
 
     /** With its time and its serial. */
@@ -107,19 +96,17 @@ public final class OwnerPart {
 
     /** The same, as fields to be parsed. Its time comes twice, and protobuf takes the later. */
     public FieldWriter write(long sequence, FieldWriter out) throws InvalidProtocolBufferException {
-        Range stored = entries.get((int) (sequence - firstSequence));
-        out.fields(new Span(bytes, stored.from(), stored.length()));
+        Span stored = plain(sequence);
+        out.fields(stored);
         long timeMs = baseMs;
         boolean hasSerial = false;
-        for (WireFields fields = fieldsOf(stored); fields.next(); ) {
-            hasSerial |= fields.number == Entry.SERIAL_FIELD_NUMBER;
+        var fields = new WireFields(stored.array(), stored.offset(), stored.offset() + stored.length());
+        while (!hasSerial && fields.next()) {
+            hasSerial = fields.number == Entry.SERIAL_FIELD_NUMBER;
             if (fields.number == Entry.TIME_MS_FIELD_NUMBER) {
                 timeMs += CodedInputStream.decodeZigZag64(fields.varint);
-            } else if (fields.number == Entry.KEY_FIELD_NUMBER && !hasSerial) {
-                out.span(
-                        Entry.SERIAL_FIELD_NUMBER,
-                        Span.of(Names.serial(fields.parse(Key.parser()).getText())
-                                .toByteArray()));
+            } else if (fields.number == Entry.KEY_FIELD_NUMBER) {
+                out.span(Entry.SERIAL_FIELD_NUMBER, serialOf(FieldReader.spanOf(fields.span(), Key.TEXT_FIELD_NUMBER)));
             }
         }
         return out.presentSint64(Entry.TIME_MS_FIELD_NUMBER, timeMs);
@@ -129,7 +116,12 @@ public final class OwnerPart {
     public Map<Long, Entry> withSerials(Set<ByteString> serials) throws InvalidProtocolBufferException {
         Map<Long, Entry> found = new TreeMap<>();
         for (int i = 0; i < entries.size(); i++) {
-            if (!entries.get(i).equals(LEFT_OUT) && serials.contains(serialOf(entries.get(i)))) {
+            Span serial = entries.statedSerial(i);
+            Span key = serial.length() == 0 ? entries.keyText(i) : null;
+            serial = key == null ? serial : serialOf(key);
+            if (entries.has(i)
+                    && serials.contains(
+                            UnsafeByteOperations.unsafeWrap(serial.array(), serial.offset(), serial.length()))) {
                 found.put(firstSequence + i, entry(firstSequence + i));
             }
         }
@@ -138,40 +130,54 @@ public final class OwnerPart {
 
     /** With only its {@code key}. Null if the key is not here. */
     public @Nullable Recalled recall(Text key) throws InvalidProtocolBufferException {
-        for (int i = 0; i < entries.size(); i++) {
-            if (hasKey(entries.get(i), Entry.KEY_FIELD_NUMBER, key)) {
-                return Recalled.newBuilder()
-                        .setEntry(entry(firstSequence + i).toBuilder().clearLines())
+        int place = placeOf(key);
+        if (place >= 0) {
+            return Recalled.newBuilder()
+                    .setEntry(entry(firstSequence + place).toBuilder().clearLines())
+                    .build();
+        }
+        Span settled = settled(key);
+        return settled == null
+                ? null
+                : Recalled.newBuilder()
+                        .setSettled(Records.parse(SettledKey.parser(), settled))
                         .build();
+    }
+
+    /** As a plain block has it. */
+    Span plain(long sequence) {
+        return entries.plain((int) (sequence - firstSequence));
+    }
+
+    /** Each is a serialized {@link SettledKey}. */
+    List<Span> keys() {
+        return keys;
+    }
+
+    /** Of the entry with this key, or -1. */
+    private int placeOf(Text key) {
+        for (int i = 0; i < entries.size(); i++) {
+            if (spells(entries.keyText(i), key)) {
+                return i;
             }
         }
-        for (Range settled : keys) {
-            if (hasKey(settled, SettledKey.KEY_FIELD_NUMBER, key)) {
-                return Recalled.newBuilder()
-                        .setSettled(SettledKey.parser().parseFrom(bytes, settled.from(), settled.length()))
-                        .build();
+        return -1;
+    }
+
+    private @Nullable Span settled(Text key) {
+        for (Span settled : keys) {
+            if (spells(PlainEntries.keyTextIn(settled, SettledKey.KEY_FIELD_NUMBER), key)) {
+                return settled;
             }
         }
         return null;
     }
 
-    private ByteString serialOf(Range entry) throws InvalidProtocolBufferException {
-        Span serial = new EntryNames()
-                .read(bytes, entry.from(), entry.until(), baseMs)
-                .serial();
-        return UnsafeByteOperations.unsafeWrap(serial.array(), serial.offset(), serial.length());
+    private static boolean spells(@Nullable Span text, Text key) {
+        return text != null && Records.parse(Text.parser(), text).equals(key);
     }
 
-    private boolean hasKey(Range message, int field, Text key) throws InvalidProtocolBufferException {
-        for (WireFields fields = fieldsOf(message); fields.next(); ) {
-            if (fields.number == field) {
-                return fields.parse(Key.parser()).getText().equals(key);
-            }
-        }
-        return false;
-    }
-
-    private WireFields fieldsOf(Range message) {
-        return new WireFields(bytes, message.from(), message.until());
+    private static Span serialOf(Span keyText) {
+        return Span.of(Names.serial(Records.parse(Text.parser(), keyText)).toByteArray());
     }
 }

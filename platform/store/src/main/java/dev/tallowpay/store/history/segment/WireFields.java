@@ -1,8 +1,7 @@
 package dev.tallowpay.store.history.segment;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import dev.tallowpay.rpc.wire.Span;
 
 /** Steps through the fields of a message that this store wrote, in place. They must all be varints or have a length. */
 final class WireFields {
@@ -45,12 +44,43 @@ final class WireFields {
         return true;
     }
 
+    boolean nextIs(int field) {
+        return until != limit && bytes[until] >> 3 == field;
+    }
+
+    boolean nextIsBelow(int field) {
+        return until != limit && bytes[until] >> 3 < field;
+    }
+
+    /** Steps to this field if it is next, and returns its number. Otherwise 0. */
+    long numberOf(int field) {
+        if (!nextIs(field)) {
+            return 0;
+        }
+        next();
+        return varint;
+    }
+
+    /** Likewise, and returns where its contents begin. They end at {@link #until}, so a missing field has none. */
+    int contentsOf(int field) {
+        if (!nextIs(field)) {
+            return until;
+        }
+        next();
+        return from;
+    }
+
+    boolean isAtEnd() {
+        return until == limit;
+    }
+
     WireFields inner() {
         return new WireFields(bytes, from, until);
     }
 
-    <T> T parse(Parser<T> parser) throws InvalidProtocolBufferException {
-        return parser.parseFrom(bytes, from, until - from);
+    /** Of the field's contents. */
+    Span span() {
+        return new Span(bytes, from, until - from);
     }
 
     private long readLongVarint(int first) {

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
@@ -32,14 +34,25 @@ final class SpareSegment {
 
     private static final Duration REST = Duration.ofMillis(2);
 
+    private static final String RETIRED = "retired-";
+
+    /**
+     * A flush retires a dozen segments at once. Deleting them would stall the disk, and their successors would need zeros. See
+     * journal/rolling-merges.md.
+     */
+    private static final int MOST_RETIRED = 16;
+
+    /** On a disk with less room, only the next spare is kept. */
+    private static final long ROOM_PER_KEPT_BYTE = 4;
+
     private final Path folder;
     private final Path file;
     private final int bytes;
     private final ExecutorService background;
     private @Nullable CompletableFuture<Boolean> filled;
 
-    /** For the background thread: the file has just been retired from this log, so no later segment has its frames' number. */
-    private boolean isRetired;
+    /** For the background thread: files that this process has retired, so that no later segment has their frames' number. */
+    private final Deque<Path> retired = new ArrayDeque<>();
 
     SpareSegment(Path folder, int bytes, ExecutorService background) {
         this.folder = folder;
@@ -72,20 +85,40 @@ final class SpareSegment {
         return false;
     }
 
-    /** On the background thread: removes a segment from the log, and keeps its file if there is no spare. */
+    /** On the background thread: removes a segment from the log, and keeps its file for a later spare. */
     void retire(Path segment) throws IOException {
-        if (Files.exists(segment) && Files.notExists(file)) {
-            Files.move(segment, file, StandardCopyOption.ATOMIC_MOVE);
-            isRetired = true;
-        } else {
-            Files.deleteIfExists(segment);
+        boolean hasRoom = folder.toFile().getUsableSpace() > ROOM_PER_KEPT_BYTE * MOST_RETIRED * bytes;
+        int most = hasRoom ? MOST_RETIRED : Files.exists(file) ? 0 : 1;
+        if (Files.exists(segment)) {
+            Path name = folder.resolve(RETIRED + segment.toFile().getName().replaceFirst("\\..*", ""));
+            retired.add(Files.move(segment, name, StandardCopyOption.ATOMIC_MOVE));
+        }
+        while (retired.size() > most) {
+            Files.deleteIfExists(retired.remove());
         }
         Folders.sync(folder);
     }
 
+    /** Makes a retired file the spare, and says whether there was one. Those that an earlier process has left are deleted. */
+    private boolean takeRetired() {
+        try {
+            for (Path left : Folders.list(folder)) {
+                if (left.toFile().getName().startsWith(RETIRED) && !retired.contains(left)) {
+                    Files.delete(left);
+                }
+            }
+            if (!retired.isEmpty()) {
+                Files.move(retired.removeLast(), file, StandardCopyOption.ATOMIC_MOVE);
+                return true;
+            }
+        } catch (IOException e) {
+            LOG.log(Level.DEBUG, "Going on without a retired segment: {0}", e);
+        }
+        return false;
+    }
+
     private boolean fill(boolean framesAreBound) {
-        boolean mayStay = framesAreBound && isRetired;
-        isRetired = false;
+        boolean mayStay = takeRetired() && framesAreBound;
         try (FileChannel out = FileChannel.open(file, CREATE, READ, WRITE);
                 Arena memory = Arena.ofConfined()) {
             ByteBuffer step = memory.allocate(Math.min(bytes, STEP_BYTES)).asByteBuffer();

@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +109,30 @@ class SpareSegmentTest {
         try (FileLog log = fixture.open()) {
             assertThat(log.last().index()).isEqualTo(last);
         }
+    }
+
+    @Test
+    void segmentsThatAreRetiredTogetherAreAllUsedAgain(@TempDir Path links) throws Exception {
+        Path leftOver = Files.createFile(folder.resolve("retired-1"));
+        Set<Path> retired = new HashSet<>();
+        try (ExecutorService background = Executors.newSingleThreadExecutor()) {
+            SpareSegment spare = new SpareSegment(folder, 4_096, background);
+            for (int number = 2; number < 14; number++) {
+                Path segment = Files.write(new Segment(folder, number).file(), new byte[4_096]);
+                retired.add(Files.createLink(links.resolve(segment.getFileName()), segment));
+                spare.retire(segment);
+            }
+
+            for (int number = 14; number < 26; number++) {
+                Path segment = new Segment(folder, number).file();
+                spare.segmentReached(4_096, true);
+                background.submit(() -> {}).get();
+
+                assertThat(spare.become(segment)).isTrue();
+                assertThat(isAmong(retired, segment)).isTrue();
+            }
+        }
+        assertThat(leftOver).doesNotExist();
     }
 
     /** All frames are alike, so whole records of the file's first use lie just where the torn frame's should. */

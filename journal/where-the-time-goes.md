@@ -191,3 +191,44 @@ The same method.
 
 That is 0.92 times, so [the two changes](slow-spells.md#decision) gained nothing that this search can see. Each build met one long slow spell, in which the search fell to 131,000 and 99,000.
 At its capacity each has a p99 of about 35 ms, and misses 5% higher.
+
+## Before format 9 (478dc85e)
+
+`bench/phases/run` on a fresh machine of family 25. The first column is one cluster, and the others are a second. No history was checked.
+
+| Offered a second | 290,000 | 300,000 | 380,000 |
+|---|--:|--:|--:|
+| Good | 100% | 100% | 73% |
+| CPU-µs; times the busy machine's floor of 31 | 60; 1.9 | 56; 1.8 | 74; 2.4 |
+| Gateway; pricing; ledger; store | 15.9; 5.6; 5.7; 33 | 14.8; 5.2; 5.2; 31 | 30; 5.9; 5.9; 31 |
+| The store's: apply; loop; seal; table; indexes; log | 9.4; 8.0; 6.7; 3.6; 1.3; 1.5 | 8.8; 7.8; 5.9; 3.4; 0.9; 1.6 | 8.9; 7.3; 7.4; 2.8; 1.5; 0.9 |
+| Cores busy: nodes; generator; stolen by the host | 18.0; 4.2; 0.7 | 17.1; 3.9; 0.1 | 20.7; 5.1; 0.1 |
+| p50, ms | 27 | 24 | 151 |
+| p99 of the best and worst 2 s | 50 to 212 | 38 to 53 | 396 to 648 |
+| Gateways' time in pauses; the longest, ms | 1.6%; 33 | 1.1%; 12 | 18%; 89 |
+| A leader's syncs a second; p50; p99 | 163; 1.0; 8.3 | 198; 0.8; 6.6 | 78; 1.2; 10.5 |
+
+At 290,000 the disk took 517 MB/s. A typical request spent 5.1 ms in its gateway, 5.3 in pricing, 4.3 in the ledger and 9.9 in the store, and the slowest hundredth 34, 41, 33 and 62.
+
+| Percent of a thread's time at 290,000 | Computing | Sockets | Other kernel | On disk | No core | Asleep |
+|---|--:|--:|--:|--:|--:|--:|
+| Gateway | 64 | 6 | 2 | 0 | 1 | 26 |
+| Pricing; ledger | 45; 46 | 4; 3 | 1 | 0 | 5 | 44; 45 |
+| Leader's loop | 51 | 4 | 3 | 0 | 8 | 35 |
+| Leader's log | 1 | 0 | 3 | 13 | 13 | 69 |
+| Leader's apply; a follower's | 35; 27 | 0 | 2; 0 | 0 | 4; 3 | 60; 69 |
+
+The slowest were last because their threads had no core: the host took 3.5 cores then, and their group was sealing. At 380,000 the gateways were full, started their I/O threads, and so cost twice as much.
+**The machines are busy, so each needs less to do.** The p99 passes 50 ms at about 17.5 cores, which makes 440,000 a second a matter of 40 µs.
+
+The compiler's flags were tried once more, one cluster each, while the host took 0.2 to 1.6 cores:
+
+| At 300,000 a second | CPU-µs | Of that, compiling in the stores |
+|---|--:|--:|
+| As shipped | 55.9 | 1.6 |
+| The usual inlining | 68.5 (overloaded) | 4.2 |
+| That, and the usual loop optimisations | 60.9 | 4.7 |
+| All of the JVM's defaults | 57.3 | 4.3 |
+| Only the usual trap limits | 53.5 | 1.6 |
+
+I had hoped for the 15% that the front tiers gain side by side. Compiling eats it for the first minutes, and the 4% of the trap limits are paid for [at the first fault](first-fault.md). The flags stay.

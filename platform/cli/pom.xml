@@ -77,10 +77,15 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
-                  <includes>**/libnetty*.so,librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
+                  <includeArtifactIds>rocksdbjni,zstd-jni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+                  <includes>**/libnetty*.so,librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,linux/${os.arch}/libzstd-jni-*.so</includes>
                   <fileMappers>
                     <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                    <!-- zstd-jni asks the JVM for a library whose name has the prefix already. -->
+                    <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                      <pattern>^libzstd</pattern>
+                      <replacement>liblibzstd</replacement>
+                    </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
                   </fileMappers>
                   <markersDirectory>${launcher.lib}/markers</markersDirectory>
                   <outputDirectory>${launcher.lib}/native</outputDirectory>

@@ -1,5 +1,6 @@
 package dev.tallowpay.ledger;
 
+import com.google.protobuf.WireFormat;
 import dev.tallowpay.domain.BarredCheckout;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.OrderIds;
@@ -246,15 +247,30 @@ final class Checkouts {
             write.presentSpan(
                     Write.DECLINE_FIELD_NUMBER, Span.of(reserved.getOutOfStock().toByteArray()));
         } else {
-            write.begin(Write.CHECKOUT_FIELD_NUMBER)
-                    .fields(order)
-                    .integer(Checkout.RESERVATION_FIELD_NUMBER, reserved.getReservation())
-                    .end();
+            writeOrder(write.begin(Write.CHECKOUT_FIELD_NUMBER), order, reserved.getReservation());
+            write.end();
         }
         Exchange through = reserved.getReservation() == 0
                 ? exchange
                 : exchange.with(exchange.call(), reply -> answerOnceReleased(exchange, paid, reply));
         through.decide(paid, write);
+    }
+
+    /** The store takes its short way only if the fields are in the order of their numbers. */
+    private static void writeOrder(FieldWriter checkout, Span order, long reservation) {
+        long unwritten = reservation;
+        for (var field = new FieldReader(order); field.next(); ) {
+            if (field.number() > Checkout.RESERVATION_FIELD_NUMBER) {
+                checkout.integer(Checkout.RESERVATION_FIELD_NUMBER, unwritten);
+                unwritten = 0;
+            }
+            if (WireFormat.getTagWireType(field.tag()) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                checkout.presentSpan(field.number(), field.span());
+            } else {
+                checkout.integer(field.number(), field.integer());
+            }
+        }
+        checkout.integer(Checkout.RESERVATION_FIELD_NUMBER, unwritten);
     }
 
     /** So whoever comes after a replay or a decline finds the units that it had taken on the shelf. */

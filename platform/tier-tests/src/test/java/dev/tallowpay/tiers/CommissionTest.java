@@ -3,12 +3,16 @@ package dev.tallowpay.tiers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
+import dev.tallowpay.store.requests.FlatCheckout;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The operator shares the shopper's shard. */
@@ -36,6 +40,27 @@ class CommissionTest extends Shop {
         assertThat(world.ask(Calls.order(merchant, order)).getOrder().getTerms())
                 .isEqualTo(terms.build());
         assertThat(feesSoon()).isEqualTo(50);
+    }
+
+    /** The long way gives the same answers, so no other test would notice. */
+    @Test
+    void anOfferOfALimitedProductTakesTheStoresShortWay() {
+        world.ask(Calls.limit(merchant, "limit", "cake", 100, 5));
+        List<byte[]> checkouts = new ArrayList<>();
+        world.onServed = (call, request) -> {
+            if (request.getCommand().getWrite().hasCheckout()) {
+                checkouts.add(call.body());
+            }
+        };
+        place(offered(Calls.checkout(shopper, "k", merchant, "cake", 1, 100), 7));
+        Request.Builder fromACart = Calls.checkout(shopper, "c", merchant, "cake", 1, 100);
+        fromACart.getCheckoutBuilder().setClearBought(true);
+        place(fromACart);
+
+        assertThat(checkouts)
+                .map(sent -> FlatCheckout.ofRequest(sent, 0, new FieldWriter()))
+                .hasSize(2)
+                .allMatch(flat -> flat != null && flat.reservation() != 0);
     }
 
     @Test

@@ -3,16 +3,20 @@ package dev.tallowpay.raft.fence;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.InPlace;
 import dev.tallowpay.raft.wire.Batch;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Packs commands into one entry, with their deadlines in log time. The entry is stamped after the last
  * deadline was checked, so a leader that pauses between check and append still cannot make a late command
- * take effect: every replica compares the same two numbers, and skips it.
+ * take effect: every replica compares the same two numbers, and skips it. An entry that is packed holds only the
+ * outcomes of those comparisons.
  */
 public final class Fence {
     private final LogClock clock;
     private final Batch.Builder batch;
+    private final LongStream.Builder deadlinesMicros = LongStream.builder();
 
     public Fence(LogClock clock) {
         this(clock, Batch.newBuilder());
@@ -25,12 +29,40 @@ public final class Fence {
     }
 
     public void add(ByteString command, long deadlineNanos) {
-        batch.addCommands(command).addDeadlineMicros(clock.microsAt(deadlineNanos));
+        expect(deadlineNanos);
+        put(command);
+    }
+
+    /** Of the next command, which is put in later. */
+    public void expect(long deadlineNanos) {
+        deadlinesMicros.add(clock.microsAt(deadlineNanos));
+    }
+
+    public void put(ByteString command) {
+        batch.addCommands(command);
+    }
+
+    /** The other commands, and the order of all, in a form of the host's own. */
+    public void putPacked(ByteString commands) {
+        batch.setPacked(commands);
     }
 
     /** Stamps the batch and returns the entry's payload. */
     public ByteString seal(LongSupplier nanos) {
-        return batch.setLogTimeMicros(clock.microsAt(nanos.getAsLong())).build().toByteString();
+        long[] deadlines = deadlinesMicros.build().toArray();
+        long stamp = clock.microsAt(nanos.getAsLong());
+        BitSet late = new BitSet();
+        for (int i = 0; i < deadlines.length; i++) {
+            if (batch.getPacked().isEmpty()) {
+                batch.addDeadlineMicros(deadlines[i]);
+            } else if (stamp >= deadlines[i]) {
+                late.set(i);
+            }
+        }
+        return batch.setLate(ByteString.copyFrom(late.toByteArray()))
+                .setLogTimeMicros(stamp)
+                .build()
+                .toByteString();
     }
 
     /** The entry that opens a term is a batch with no commands, at time zero. */
@@ -39,6 +71,10 @@ public final class Fence {
     }
 
     public static boolean inTime(Batch batch, int command) {
-        return batch.getLogTimeMicros() < batch.getDeadlineMicros(command);
+        if (batch.getPacked().isEmpty()) {
+            return batch.getLogTimeMicros() < batch.getDeadlineMicros(command);
+        }
+        ByteString late = batch.getLate();
+        return command / Byte.SIZE >= late.size() || (late.byteAt(command / Byte.SIZE) >> command % Byte.SIZE & 1) == 0;
     }
 }

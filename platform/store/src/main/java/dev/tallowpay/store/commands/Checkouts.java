@@ -86,9 +86,13 @@ public final class Checkouts {
         }
         step.setOpeningCredit(checkout.openingCredit());
         step.proposeEpoch(checkout.epoch());
-        return payments.checkout(checkout.payer(), checkout.movement(), checkout.clearsCart())
+        boolean paid = payments.checkout(checkout.payer(), checkout.movement(), checkout.clearsCart())
                 .getDecision()
                 .hasApplied();
+        if (paid && checkout.clearsBought()) {
+            payments.carts().takeBought(shopper, checkout.toCheckout());
+        }
+        return paid;
     }
 
     byte[] answer(FlatCheckout made) {

@@ -66,6 +66,7 @@ public record CommandFetches(
                     || cold[count + i]
                     || checkout.reservation() != 0
                     || checkout.clearsCart()
+                    || checkout.clearsBought()
                     || revoked.spilledRowOf(checkout.shopper()) != null) {
                 any.set(i);
             }
@@ -76,7 +77,12 @@ public record CommandFetches(
     public List<Fetch> of(FlatCheckout checkout) {
         List<Fetch> fetches = new ArrayList<>(0);
         key(checkout.shopper(), checkout.serial(), fetches);
-        checkout(checkout.shopper(), checkout.merchant(), checkout.reservation(), checkout.clearsCart(), fetches);
+        checkout(
+                checkout.shopper(),
+                checkout.merchant(),
+                checkout.reservation(),
+                checkout.clearsCart() || checkout.clearsBought(),
+                fetches);
         return fetches;
     }
 

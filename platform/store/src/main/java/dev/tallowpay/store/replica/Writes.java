@@ -3,6 +3,7 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.fence.LogClock;
+import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Node;
@@ -12,7 +13,7 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.requests.Answers;
-import dev.tallowpay.store.requests.RecordRun;
+import dev.tallowpay.store.state.EntryWriter;
 import dev.tallowpay.store.state.Prepared;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Writes {
     private final GroupClock wallClock;
     private final TokenFloor floor;
     private final ReplicaMetrics metrics;
+    private final EntryWriter entries = new EntryWriter();
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
 
@@ -110,9 +112,10 @@ final class Writes {
 
     private void proposeEntry(LogClock clock) {
         chargePassedOver();
-        Fence fence = new Fence(clock, wallClock.date(gate.newBatch()));
+        Batch.Builder batch = wallClock.date(gate.newBatch());
+        Fence fence = new Fence(clock, batch);
         List<Request> requests = new ArrayList<>();
-        RecordRun run = new RecordRun();
+        List<byte[]> commands = new ArrayList<>();
         boolean clockSettled = wallClock.isSettled();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
             Request write = nextWaiting();
@@ -131,12 +134,14 @@ final class Writes {
                 continue;
             }
             node.observer().started(WorkObserver.Work.LOG_APPEND, context, now);
-            fence.add(run.shorten(write.body()), context.deadline().nanos());
+            fence.expect(context.deadline().nanos());
+            commands.add(write.body());
             requests.add(write);
             bytes += write.bytes();
         }
         passedOver = waiting.size();
         if (!requests.isEmpty()) {
+            entries.write(fence, batch.getFormat(), commands);
             proposed.addLast(new Proposal(raft.propose(fence.seal(node.loop()::nanos)), raft.term(), requests));
             metrics.proposed(requests.size());
         }

@@ -23,23 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a request for a {@link Checkout} where it lies, and makes a {@link FlatCheckout} of it. */
 final class CheckoutRequest {
-    private static final long NOT_SEARCHED = FlatCheckout.NOT_SEARCHED;
+    private static final long NOT_SEARCHED = RecordLayout.NOT_SEARCHED;
 
-    long openingCredit;
-    long afterMs;
-    long searchedBefore = NOT_SEARCHED;
-    Owner shopper = Owner.NOBODY;
-    Owner merchant = Owner.NOBODY;
-    Span key = Span.EMPTY;
-    Span requestId = Span.EMPTY;
-    long total;
-    boolean clearsCart;
-    long epoch;
-    CheckoutExtras extras = CheckoutExtras.NONE;
-
-    @Nullable
-    Span warrant;
-
+    private final RecordLayout.Draft draft = new RecordLayout.Draft();
+    private CheckoutExtras extras = CheckoutExtras.NONE;
     private Span serial = Span.EMPTY;
 
     /** The checkout's fields from its first line on. */
@@ -61,26 +48,28 @@ final class CheckoutRequest {
 
     /** Whether it has nothing that a leader adds. */
     boolean isAsSent() {
-        return searchedBefore == NOT_SEARCHED && serial.length() == 0;
+        return draft.searchedBefore == NOT_SEARCHED && serial.length() == 0;
     }
 
-    byte[] serial() {
-        return serial.length() == Names.SERIAL_BYTES ? serial.toByteArray() : Names.serialOfSpelling(spelling());
+    boolean clearsBought() {
+        return (draft.flags & RecordLayout.CLEARS_BOUGHT) != 0;
     }
 
-    /** The fields of an {@link Entry} that both sides have. */
-    FieldWriter writeShared(FieldWriter out, byte[] ownSerial) {
-        out.span(Entry.SERIAL_FIELD_NUMBER, Span.of(ownSerial));
+    /** It is good until the scratch is used again. */
+    RecordLayout.Draft draft(FieldWriter scratch) {
+        draft.serial =
+                serial.length() == Names.SERIAL_BYTES ? serial.toByteArray() : Names.serialOfSpelling(spelling());
         for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
-            out.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
+            scratch.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
         }
-        out.span(Entry.REFERENCE_FIELD_NUMBER, reference);
-        return extras.exist() ? extras.write(out) : out;
+        scratch.span(Entry.REFERENCE_FIELD_NUMBER, reference);
+        draft.details = (extras.exist() ? extras.write(scratch) : scratch).lend();
+        return draft;
     }
 
     private boolean readRequest(Fields in) {
-        openingCredit = RequestChecks.checkAmount(in.number(Request.OPENING_CREDIT_FIELD_NUMBER));
-        afterMs = RequestChecks.checkTime(in.number(Request.AFTER_MS_FIELD_NUMBER));
+        draft.openingCredit = RequestChecks.checkAmount(in.number(Request.OPENING_CREDIT_FIELD_NUMBER));
+        draft.afterMs = RequestChecks.checkTime(in.number(Request.AFTER_MS_FIELD_NUMBER));
         if (!in.has(Request.COMMAND_FIELD_NUMBER)) {
             return false;
         }
@@ -90,8 +79,8 @@ final class CheckoutRequest {
         }
         in.leave(outer);
         if (in.hasNumber(Request.SEARCHED_BEFORE_FIELD_NUMBER)) {
-            searchedBefore = in.number();
-            Fields.check(searchedBefore != NOT_SEARCHED);
+            draft.searchedBefore = in.number();
+            Fields.check(draft.searchedBefore != NOT_SEARCHED);
         }
         if (in.has(Request.SERIAL_FIELD_NUMBER)) {
             serial = in.bytes();
@@ -102,17 +91,18 @@ final class CheckoutRequest {
     private boolean readWrite(Fields in) {
         int outer = in.enter();
         Fields.check(in.has(Write.OWNER_FIELD_NUMBER));
-        shopper = Parties.ownerIn(in);
+        draft.shopper = Parties.ownerIn(in);
         Fields.check(in.has(Write.KEY_FIELD_NUMBER));
         readKey(in);
-        if (shopper.role() != Party.SHOPPER_FIELD_NUMBER || !in.has(Write.CHECKOUT_FIELD_NUMBER)) {
+        if (draft.shopper.role() != Party.SHOPPER_FIELD_NUMBER || !in.has(Write.CHECKOUT_FIELD_NUMBER)) {
             return false;
         }
         readCheckout(in);
-        epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
+        draft.epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
         if (in.hasHigh(Write.WARRANT_FIELD_NUMBER)) {
-            warrant = in.bytes();
-            FlatWarrant.read(warrant);
+            draft.flags |= RecordLayout.HAS_WARRANT;
+            draft.warrant = in.bytes();
+            FlatWarrant.read(draft.warrant);
         }
         in.leave(outer);
         return true;
@@ -120,22 +110,22 @@ final class CheckoutRequest {
 
     private void readKey(Fields in) {
         int outer = in.enter();
-        key = in.rest();
+        draft.key = in.rest();
         Fields.check(in.has(Key.TEXT_FIELD_NUMBER));
         checkText(in);
         if (in.has(Key.FINGERPRINT_FIELD_NUMBER)) {
             in.skip();
         }
         if (in.has(Key.REQUEST_ID_FIELD_NUMBER)) {
-            requestId = checkText(in);
+            draft.requestIdBytes = checkText(in);
         }
         in.leave(outer);
     }
 
-    /** Returns the {@link Text}. */
-    private static Span checkText(Fields in) {
+    /** Returns the length of the {@link Text}. */
+    private static int checkText(Fields in) {
         int outer = in.enter();
-        Span text = in.rest();
+        int length = in.restBytes();
         if (in.has(Text.UUID_FIELD_NUMBER)) {
             Fields.check(in.skip() == RequestChecks.UUID_BYTES);
         } else if (in.has(Text.BASE64URL_FIELD_NUMBER)) {
@@ -145,12 +135,12 @@ final class CheckoutRequest {
             in.skipText();
         }
         in.leave(outer);
-        return text;
+        return length;
     }
 
     /** As {@link Names#spell} does, in UTF-8. */
     private byte[] spelling() {
-        Fields text = new Fields(FieldReader.spanOf(key, Key.TEXT_FIELD_NUMBER));
+        Fields text = new Fields(FieldReader.spanOf(draft.key, Key.TEXT_FIELD_NUMBER));
         if (text.has(Text.UUID_FIELD_NUMBER)) {
             Span uuid = text.bytes();
             ByteBuffer bits = ByteBuffer.wrap(uuid.array(), uuid.offset(), uuid.length());
@@ -166,21 +156,27 @@ final class CheckoutRequest {
     private void readCheckout(Fields in) {
         int outer = in.enter();
         Fields.check(in.has(Checkout.MERCHANT_FIELD_NUMBER));
-        merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text());
+        draft.merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text());
         lines = in.rest();
         while (in.has(Checkout.LINES_FIELD_NUMBER)) {
-            total = RequestChecks.checkAmount(total + amountOf(in));
+            draft.total = RequestChecks.checkAmount(draft.total + amountOf(in));
         }
         if (in.has(Checkout.REFERENCE_FIELD_NUMBER)) {
             reference = in.text();
         }
         long holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
-        clearsCart = in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0;
+        flag(RecordLayout.CLEARS_CART, in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0);
         long reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
         FlatTerms terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
-        total = terms.totalWith(total);
+        draft.total = terms.totalWith(draft.total);
         extras = new CheckoutExtras(holdS, reservation, terms);
+        flag(RecordLayout.HAS_EXTRAS, extras.exist());
+        flag(RecordLayout.CLEARS_BOUGHT, in.number(Checkout.CLEAR_BOUGHT_FIELD_NUMBER) != 0);
         in.leave(outer);
+    }
+
+    private void flag(int flag, boolean holds) {
+        draft.flags |= holds ? flag : 0;
     }
 
     /** Checks the {@link OrderLine} that is next. */

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -73,6 +74,22 @@ public final class Fields {
 
     long signed(int field) {
         return CodedInputStream.decodeZigZag64(number(field));
+    }
+
+    long signed() {
+        return CodedInputStream.decodeZigZag64(number());
+    }
+
+    /** Four bytes without a tag, little-endian. */
+    int word() {
+        return (int) Puts.INT.get(bytes, next(Integer.BYTES).offset());
+    }
+
+    /** So many bytes without a tag or a length. */
+    Span next(int length) {
+        check(length >= 0 && length <= end - at);
+        at += length;
+        return new Span(bytes, at - length, length);
     }
 
     long fixed(int field) {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 
 /**
- * The commands of one entry, in their order. A {@link FlatCheckout} leaves out its preamble if the last one before it will
+ * The commands of one entry of format 7 or 8, in their order. A {@link FlatCheckout} leaves out its preamble if the last one before it will
  * do, which nearly always does. Use it either to write an entry or to read one.
  */
 public final class RecordRun {
@@ -15,10 +15,10 @@ public final class RecordRun {
 
     /** As the entry holds it. */
     public ByteString shorten(byte[] command) {
-        if (FlatCheckout.isRecord(command)) {
-            if (whole.length > 0 && FlatCheckout.canTakePreambleOf(command, whole)) {
+        if (RecordLayout.isRecord(command)) {
+            if (whole.length > 0 && RecordLayout.canTakePreambleOf(command, whole)) {
                 return UnsafeByteOperations.unsafeWrap(
-                        command, FlatCheckout.PREAMBLE_BYTES, command.length - FlatCheckout.PREAMBLE_BYTES);
+                        command, RecordLayout.PREAMBLE_BYTES, command.length - RecordLayout.PREAMBLE_BYTES);
             }
             whole = command;
         }
@@ -27,14 +27,14 @@ public final class RecordRun {
 
     /** Give it every command, those that came too late as well. */
     public byte[] restore(ByteString logged) {
-        if (whole.length > 0 && !logged.isEmpty() && logged.byteAt(0) == FlatCheckout.BODY_MARK) {
-            byte[] record = new byte[FlatCheckout.PREAMBLE_BYTES + logged.size()];
-            System.arraycopy(whole, 0, record, 0, FlatCheckout.PREAMBLE_BYTES);
-            logged.copyTo(record, FlatCheckout.PREAMBLE_BYTES);
+        if (whole.length > 0 && !logged.isEmpty() && logged.byteAt(0) == RecordLayout.BODY_MARK) {
+            byte[] record = new byte[RecordLayout.PREAMBLE_BYTES + logged.size()];
+            System.arraycopy(whole, 0, record, 0, RecordLayout.PREAMBLE_BYTES);
+            logged.copyTo(record, RecordLayout.PREAMBLE_BYTES);
             return record;
         }
         byte[] command = logged.toByteArray();
-        whole = FlatCheckout.isRecord(command) ? command : whole;
+        whole = RecordLayout.isRecord(command) ? command : whole;
         return command;
     }
 }

@@ -40,9 +40,8 @@ public final class RequestHeads {
 
     /** 0 if it is out of range, which makes the request invalid. */
     public static long afterMs(byte[] request) {
-        if (FlatCheckout.isRecord(request)) {
-            FlatCheckout record = FlatCheckout.read(request);
-            return record == null ? 0 : record.afterMs();
+        if (RecordLayout.isRecord(request)) {
+            return RecordLayout.isWhole(request) ? RecordLayout.afterMs(request) : 0;
         }
         FieldReader field = new FieldReader(Span.of(request));
         return finds(field, Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER) && RequestChecks.isTime(field.integer())

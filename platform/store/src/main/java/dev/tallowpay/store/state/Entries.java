@@ -1,16 +1,20 @@
 package dev.tallowpay.store.state;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.FlatCheckout;
+import dev.tallowpay.store.requests.PackedCheckouts;
 import dev.tallowpay.store.requests.RecordRun;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +24,16 @@ public final class Entries {
     private static final Duration ROOM_LIMIT = Duration.ofSeconds(30);
     private static final Duration ROOM_POLL = Duration.ofMillis(20);
 
+    /** As in a {@link LogEntry}. */
+    private record Opened(List<byte[]> commands, List<@Nullable FlatCheckout> checkouts) {}
+
     private Entries() {}
 
     /** {@code batch} is the entry's opened payload. Answers only the commands that were in time. */
     public static List<byte[]> apply(StateMachine state, long index, Entry entry, Batch batch, boolean answer) {
-        List<byte[]> commands = commandsInTime(batch);
-        List<@Nullable FlatCheckout> checkouts = LogEntry.checkoutsAmong(commands);
+        Opened opened = open(batch);
+        List<byte[]> commands = opened.commands();
+        List<@Nullable FlatCheckout> checkouts = opened.checkouts();
         // What reads as a flat checkout has only fields that every format has.
         List<byte[]> unread = new ArrayList<>();
         for (int i = 0; i < commands.size(); i++) {
@@ -75,6 +83,14 @@ public final class Entries {
     }
 
     public static List<byte[]> commandsInTime(Batch batch) {
+        return open(batch).commands();
+    }
+
+    /** Those that were in time. */
+    private static Opened open(Batch batch) {
+        if (!batch.getPacked().isEmpty()) {
+            return unpack(batch);
+        }
         List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
         RecordRun run = new RecordRun();
         // The entry that raises the format has a command without a deadline, which is not for this build.
@@ -84,6 +100,25 @@ public final class Entries {
                 commands.add(command);
             }
         }
-        return commands;
+        return new Opened(commands, LogEntry.checkoutsAmong(commands));
+    }
+
+    private static Opened unpack(Batch batch) {
+        // A later format may pack otherwise. Applying says so.
+        List<@Nullable FlatCheckout> all = Integer.compareUnsigned(batch.getFormat(), KnownCommands.NEWEST_FORMAT) > 0
+                ? List.of()
+                : PackedCheckouts.read(batch.getPacked());
+        Opened opened = new Opened(new ArrayList<>(all.size()), new ArrayList<>(all.size()));
+        Iterator<ByteString> others = batch.getCommandsList().iterator();
+        FieldWriter scratch = new FieldWriter();
+        for (int i = 0; i < all.size(); i++) {
+            FlatCheckout checkout = all.get(i);
+            byte[] command = checkout == null ? others.next().toByteArray() : checkout.record();
+            if (Fence.inTime(batch, i)) {
+                opened.commands().add(command);
+                opened.checkouts().add(checkout == null ? FlatCheckout.of(command, scratch) : checkout);
+            }
+        }
+        return opened;
     }
 }

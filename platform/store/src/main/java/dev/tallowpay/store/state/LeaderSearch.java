@@ -18,6 +18,7 @@ import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.FlatWarrant;
 import dev.tallowpay.store.requests.InvalidRequest;
+import dev.tallowpay.store.requests.PackedCheckouts;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.Sends;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** What a leader finds out about commands before it logs them, so that applying waits for no disk. For any thread. */
 final class LeaderSearch {
     /** What one search adds to each of its commands. */
-    private record Search(long before, boolean logsRecords, FieldWriter out) {
+    private record Search(long before, int format, FieldWriter out) {
         FieldWriter logged(byte[] request, Span recalled) {
             return out.fields(Span.of(request))
                     .presentInteger(Request.SEARCHED_BEFORE_FIELD_NUMBER, before)
@@ -77,7 +78,7 @@ final class LeaderSearch {
         BitSet maybeCold = fetchRows ? parts.fetches.mayHaveAnyFor(checkouts) : new BitSet();
 
         List<Prepared> prepared = new ArrayList<>(flat.length);
-        Search search = new Search(searchedBefore, record.getFormat() >= KnownCommands.RECORD_FORMAT, out);
+        Search search = new Search(searchedBefore, record.getFormat(), out);
         int nth = 0;
         for (int i = 0; i < flat.length; i++) {
             FlatCheckout checkout = flat[i];
@@ -102,7 +103,7 @@ final class LeaderSearch {
         if (!fetches.isEmpty()) {
             return new Prepared.Cold(fetches);
         }
-        if (search.logsRecords() && recalled.length() == 0) {
+        if (search.format() >= Math.max(KnownCommands.RECORD_FORMAT, checkout.format()) && recalled.length() == 0) {
             return new Prepared.Ready(checkout.record(), true);
         }
         byte[] logged = search.logged(command, recalled)
@@ -121,7 +122,7 @@ final class LeaderSearch {
             if (parsed.hasDeliver()) {
                 Sends[] parcels = Sends.of(parsed.getDeliver());
                 fetches = looksForRows ? parts.fetches.of(parcels) : fetches;
-                if (fetches.isEmpty() && search.logsRecords()) {
+                if (fetches.isEmpty() && search.format() >= PackedCheckouts.FORMAT) {
                     return packed(request.toBuilder().setSearchedBefore(search.before()), parcels);
                 }
             } else if (looksForRows) {

@@ -20,10 +20,10 @@ class SendsTest {
 
     @Test
     void packingKeepsEveryNoticeAndItsChecksum() {
-        Parcel sent = parcelOf(2_000);
+        Parcel sent = parcelOf(1_200);
         Parcel packed = Sends.of(sent).packed();
 
-        assertThat(packed.getSendsCount()).as("left as they came").isBetween(500, 1_500);
+        assertThat(packed.getSendsCount()).as("left as they came").isBetween(200, 600);
         assertThat(describe(Sends.of(packed))).isEqualTo(describe(Sends.of(sent)));
     }
 
@@ -38,6 +38,31 @@ class SendsTest {
             damaged.add(packed.toBuilder().setPacked(ByteString.copyFrom(bytes)).build());
         }
         damaged.forEach(parcel -> assertThatThrownBy(() -> Sends.of(parcel)).isInstanceOf(InvalidRequest.class));
+    }
+
+    @Test
+    void aParcelAsFormat8PackedItIsReadAlike() {
+        Parcel.Builder sent = Parcel.newBuilder();
+        for (int i = 0; i < 3; i++) {
+            Notice.Builder notice =
+                    Notice.newBuilder().setTo(Names.merchant("m" + i)).setEpoch(7);
+            Entry.Builder sale = Entry.newBuilder()
+                    .setTimeMs(1000)
+                    .setCounterparty(Names.shopper("s"))
+                    .setChange(9)
+                    .setSerial(Names.serial(Names.text("k" + i)));
+            sent.addSends((i == 1 ? notice.setRelease(5) : notice.setEntry(sale))
+                    .build()
+                    .toByteString());
+        }
+        Parcel logged = Parcel.newBuilder()
+                .addSends(sent.getSends(1))
+                .setPacked(ByteString.fromHex("03000000010700000000000000e80300000000000002020fb8da393c25795b80250900"
+                        + "0000180007010c6d3010d00f1a030a01732012320c24ce023d585c7b4e2adca6db00020203faea81d2883c4b66a709"
+                        + "000000180007010c6d3210d00f1a030a01732012320cefe047a8c2e5ba2d4be0e5ee9660d384"))
+                .build();
+
+        assertThat(describe(Sends.of(logged))).isEqualTo(describe(Sends.of(sent.build())));
     }
 
     private Parcel parcelOf(int sends) {
@@ -58,7 +83,7 @@ class SendsTest {
         return Entry.newBuilder()
                 .setKind(seldom() ? Entry.Kind.PAYOUT : Entry.Kind.ORDER)
                 .setTimeMs(random.nextInt(2) * 1_800_000_000_000L)
-                .setCounterparty(Names.shopper(name(247)))
+                .setCounterparty(seldom() ? Names.operator(name(246)) : Names.shopper(name(247)))
                 .setChange(seldom() ? 1L << random.nextInt(30, 33) : random.nextInt(-1, 300))
                 .setHeldChange(seldom() ? 1 : 0)
                 .setSerial(seldom() ? ByteString.EMPTY : Names.serial(Names.text(name(9))))

@@ -7,10 +7,13 @@ import static dev.tallowpay.store.state.Build.pull;
 import static dev.tallowpay.store.state.Build.seal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.requests.PackedCheckouts;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.RequestHeads;
 import java.io.IOException;
@@ -35,7 +38,7 @@ class RecordsTest {
     private int records;
     private int packedParcels;
 
-    /** The groups enter the format one after the other, while parcels come late and again. */
+    /** The groups enter the formats one after the other, while parcels come late and again. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})
     void throughTheRiseOfTheFormatWithNoticesInFlight(long seed, @TempDir Path dir) throws IOException {
@@ -43,6 +46,7 @@ class RecordsTest {
         RandomRequests earlier = new RandomRequests(random, RECORD_FORMAT - 1);
         RandomRequests later = new RandomRequests(random, RECORD_FORMAT);
         int[] rises = {random.nextInt(50, 400), random.nextInt(50, 400)};
+        int[] laterRises = {random.nextInt(400, 500), random.nextInt(400, 500)};
         try (Replica a = new Replica(dir.resolve("a"), 0, 2);
                 Replica b = new Replica(dir.resolve("b"), 0, 2);
                 Replica c = new Replica(dir.resolve("c"), 1, 2);
@@ -53,7 +57,9 @@ class RecordsTest {
                 List<Request> writes = Stream.generate(requests::write).limit(4).toList();
                 for (int number = 0; number < groups.size(); number++) {
                     Twins group = groups.get(number);
-                    int format = step < rises[number] ? RECORD_FORMAT - 1 : RECORD_FORMAT;
+                    int format = step < rises[number]
+                            ? RECORD_FORMAT - 1
+                            : step < laterRises[number] ? RECORD_FORMAT : PackedCheckouts.FORMAT;
                     group.logged().stamp(format);
                     group.sent().stamp(format);
                     List<Answer> answers = commit(group, random.nextInt(200) == 0 ? List.of(seal()) : writes);
@@ -96,7 +102,10 @@ class RecordsTest {
     private List<Answer> commit(Twins group, List<Request> requests) {
         List<byte[]> commands = requests.stream().map(group.logged()::prepare).toList();
         commands.forEach(command -> count(command, group.logged().state().format()));
-        List<Answer> answers = apply(group.logged(), commands);
+        List<Answer> answers = apply(
+                group.logged(),
+                Entries.commandsInTime(Fence.open(Payloads.of(
+                        Batch.newBuilder().setFormat(group.logged().state().format()), commands))));
         assertThat(answers)
                 .isEqualTo(apply(
                         group.sent(),
@@ -113,7 +122,7 @@ class RecordsTest {
                     .isEmpty();
         } else {
             records++;
-            assertThat(format).isEqualTo(RECORD_FORMAT);
+            assertThat(format).isGreaterThanOrEqualTo(RECORD_FORMAT);
         }
     }
 

@@ -3,14 +3,15 @@ package dev.tallowpay.store.state.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
-import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.LogEntry;
+import dev.tallowpay.store.state.Payloads;
 import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
@@ -53,7 +54,7 @@ class CheckoutCostTest {
         }
         assertThat(searching / CHECKOUTS).as("bytes allocated to search").isLessThan(2_700);
         assertThat(applying / CHECKOUTS).as("bytes allocated to apply").isLessThan(2_200);
-        assertThat(logged / CHECKOUTS).as("bytes of commands").isLessThan(240);
+        assertThat(logged / CHECKOUTS).as("bytes of entries").isLessThan(140);
         assertThat(sent / CHECKOUTS).as("bytes of parcels").isLessThan(92);
         assertThat(bytesIn(folder) / CHECKOUTS).as("bytes on disk").isLessThan(305);
     }
@@ -85,15 +86,15 @@ class CheckoutCostTest {
         long before = THREADS.getCurrentThreadAllocatedBytes();
         List<Prepared> prepared = state.prepare(asked, true);
         searching += THREADS.getCurrentThreadAllocatedBytes() - before;
-        RecordRun run = new RecordRun();
         for (Prepared each : prepared) {
             byte[] command = asked.get(commands.size());
             commands.add(
                     each instanceof Prepared.Ready ready
                             ? ready.command()
                             : NotInMemory.await(() -> state.prepare(command, false)));
-            logged += run.shorten(commands.getLast()).size();
         }
+        logged += Payloads.of(Batch.newBuilder().setFormat(state.format()), commands)
+                .size();
         long index = state.appliedIndex() + 1;
         before = THREADS.getCurrentThreadAllocatedBytes();
         List<byte[]> answers = state.apply(new LogEntry(index, 1, index, START_MILLIS + index, commands), true);

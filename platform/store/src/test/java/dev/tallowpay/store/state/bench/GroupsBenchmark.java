@@ -13,9 +13,9 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.format.KnownCommands;
-import dev.tallowpay.store.requests.RecordRun;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.Entries;
+import dev.tallowpay.store.state.Payloads;
 import dev.tallowpay.store.state.Prepared;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
@@ -137,11 +137,8 @@ public final class GroupsBenchmark {
                 .setFormat(state.format())
                 .setLogTimeMicros(1_000 * millis)
                 .setTimeMs(START_MILLIS + millis);
-        RecordRun run = new RecordRun();
-        for (byte[] command : count("search", () -> search(state, asked))) {
-            batch.addCommands(run.shorten(command)).addDeadlineMicros(1_000 * (millis + 2_000));
-        }
-        ByteString payload = batch.build().toByteString();
+        List<byte[]> commands = count("search", () -> search(state, asked));
+        ByteString payload = count("packing", () -> Payloads.of(batch, commands));
         spent.merge("logged bytes", (double) payload.size(), Double::sum);
         Entry entry = Entry.newBuilder().setTerm(1).setPayload(payload).build();
         List<byte[]> answers = count(

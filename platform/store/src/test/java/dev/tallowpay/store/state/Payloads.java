@@ -1,0 +1,23 @@
+package dev.tallowpay.store.state;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.fence.LogClock;
+import dev.tallowpay.raft.wire.Batch;
+import java.util.List;
+
+/** Entries as a leader writes them. */
+public final class Payloads {
+    private static final long PATIENCE_NANOS = 2_000_000_000;
+    private static final ThreadLocal<EntryWriter> WRITERS = ThreadLocal.withInitial(EntryWriter::new);
+
+    private Payloads() {}
+
+    /** In the batch's format and at its log time. All the commands are in time. */
+    public static ByteString of(Batch.Builder batch, List<byte[]> commands) {
+        Fence fence = new Fence(new LogClock(batch.getLogTimeMicros(), 0), batch);
+        commands.forEach(_ -> fence.expect(PATIENCE_NANOS));
+        WRITERS.get().write(fence, batch.getFormat(), commands);
+        return fence.seal(() -> 0);
+    }
+}

@@ -54,7 +54,8 @@ final class Checks {
 
     Checks basket(Basket basket) {
         id("merchant", basket.getMerchant()).range("the number of items", basket.getItemsCount(), 1, Limits.MAX_LINES);
-        for (Item item : basket.getItemsList()) {
+        for (int line = 0; line < basket.getItemsCount(); line++) {
+            Item item = basket.getItems(line);
             sku(item.getSku()).quantity(item.getQuantity());
         }
         return this;
@@ -157,7 +158,10 @@ final class Checks {
      */
     private Checks text(String field, String value, int maxBytes) {
         int bytes = 0;
-        for (int at = 0; at < value.length(); ) {
+        while (bytes < value.length() && value.charAt(bytes) >= ' ' && value.charAt(bytes) <= '~') {
+            bytes++;
+        }
+        for (int at = bytes; at < value.length(); ) {
             int c = value.codePointAt(at);
             if (Character.isISOControl(c) || (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
                 return fail(field + " must be text without control characters");

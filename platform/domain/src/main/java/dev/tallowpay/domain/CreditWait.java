@@ -10,7 +10,6 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.wire.FieldReader;
-import dev.tallowpay.rpc.wire.Span;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,7 +34,7 @@ public final class CreditWait {
 
     /** Whether the answer may not be given yet. */
     public static boolean isNeededBy(Reply.Answer answer) {
-        return new FieldReader(Span.of(answer.body())).seek(Response.AWAITED_FIELD_NUMBER);
+        return FieldReader.has(answer.body(), Response.AWAITED_FIELD_NUMBER);
     }
 
     /**

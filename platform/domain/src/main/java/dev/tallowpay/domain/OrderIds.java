@@ -5,7 +5,6 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderId;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +24,23 @@ public final class OrderIds {
     private static final int CHECK_BYTES = 3;
     private static final int SHOPPER_AT = 21;
     private static final Pattern FORM = Pattern.compile("[\\w-]{20}\\..+", Pattern.DOTALL);
-    private static final Span DOT = Span.of(".");
 
     private OrderIds() {}
 
     public static Span ofKey(Span shopper, Span key, Span merchant) {
-        return ofSerial(shopper, Arrays.copyOf(Digests.sha256(key), SERIAL_BYTES), merchant);
+        return ofSerial(shopper, Digests.sha256(key).first(SERIAL_BYTES).toByteArray(), merchant);
     }
 
     public static Span ofSerial(Span shopper, byte[] serial, Span merchant) {
         Span spelled = spell(serial);
         Span shopperId = Party.SHOPPER.id(shopper);
-        Span check = spell(Arrays.copyOf(Digests.sha256(spelled, shopperId, merchant), CHECK_BYTES));
-        return Span.join(spelled, check, DOT, shopperId);
+        Span check = spell(
+                Digests.sha256(spelled, shopperId, merchant).first(CHECK_BYTES).toByteArray());
+        byte[] id = new byte[spelled.length() + check.length() + 1 + shopperId.length()];
+        int dot = check.copyTo(id, spelled.copyTo(id, 0));
+        id[dot] = '.';
+        shopperId.copyTo(id, dot + 1);
+        return Span.of(id);
     }
 
     /** Of the order that an entry in this party's history is about. An operator has such entries for the orders that it has funded. */

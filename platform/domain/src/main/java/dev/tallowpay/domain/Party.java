@@ -69,7 +69,7 @@ public enum Party {
     }
 
     public Span subject(Span id) {
-        return Span.join(prefixInUtf8, id);
+        return prefixInUtf8.plus(id);
     }
 
     public Span id(Span subject) {

@@ -39,12 +39,17 @@ public final class Requests {
 
     /** The same, of a serialised request that has nothing but its operation. */
     public static Span fingerprint(byte[] operation) {
-        return new Span(Digests.sha256(operation), 0, FINGERPRINT_BYTES);
+        return Digests.sha256(Span.of(operation)).first(FINGERPRINT_BYTES);
     }
 
     /** What is wrong with the operation's values, in words for the caller; null if nothing is. */
     public static @Nullable String fault(RequestOrBuilder request) {
         return Operation.of(request.getOperationCase()).faultOf(request);
+    }
+
+    /** The same, for a checkout alone. */
+    public static @Nullable String checkoutFault(Checkout checkout) {
+        return new Checks().checkout(checkout).fault();
     }
 
     /** The same, for an offer that has yet to be priced. */

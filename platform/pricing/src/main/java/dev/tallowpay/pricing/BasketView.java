@@ -22,17 +22,26 @@ record BasketView(Span merchant, List<Line> lines) {
         for (var field = new FieldReader(basket); field.next(); ) {
             switch (field.number()) {
                 case Basket.MERCHANT_FIELD_NUMBER -> merchant = field.span();
-                case Basket.ITEMS_FIELD_NUMBER -> lines.add(line(field.span()));
+                case Basket.ITEMS_FIELD_NUMBER -> lines.add(line(field));
                 default -> {}
             }
         }
         return new BasketView(merchant, lines);
     }
 
-    private static Line line(Span item) {
-        return new Line(
-                FieldReader.spanOf(item, Item.SKU_FIELD_NUMBER),
-                FieldReader.integerOf(item, Item.QUANTITY_FIELD_NUMBER));
+    private static Line line(FieldReader field) {
+        Span sku = Span.EMPTY;
+        long quantity = 0;
+        int outer = field.enter();
+        while (field.next()) {
+            switch (field.number()) {
+                case Item.SKU_FIELD_NUMBER -> sku = field.span();
+                case Item.QUANTITY_FIELD_NUMBER -> quantity = field.integer();
+                default -> {}
+            }
+        }
+        field.leave(outer);
+        return new Line(sku, quantity);
     }
 
     /** The basket of one {@link CartLine}. */

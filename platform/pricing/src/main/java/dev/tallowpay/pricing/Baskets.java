@@ -70,11 +70,13 @@ final class Baskets {
         }
 
         private static boolean isBarred(Reply.Answer answer) {
-            var response = new FieldReader(Span.of(answer.body()));
-            return response.seek(Response.REJECTION_FIELD_NUMBER)
-                    && FieldReader.integerOf(response.span(), Rejection.REASON_FIELD_NUMBER)
+            if (!FieldReader.has(answer.body(), Response.REJECTION_FIELD_NUMBER)) {
+                return false;
+            }
+            Span rejection = FieldReader.spanOf(Span.of(answer.body()), Response.REJECTION_FIELD_NUMBER);
+            return FieldReader.integerOf(rejection, Rejection.REASON_FIELD_NUMBER)
                             == Rejection.Reason.PRICES_UNAVAILABLE_VALUE
-                    && new FieldReader(response.span()).seek(Rejection.SUBJECT_FIELD_NUMBER);
+                    && new FieldReader(rejection).seek(Rejection.SUBJECT_FIELD_NUMBER);
         }
     }
 

@@ -192,6 +192,6 @@ final class Catalog {
     }
 
     private static int slotOf(BasketView basket) {
-        return Placement.slotOf(Party.MERCHANT.subject(basket.merchant()).toByteArray());
+        return Placement.slotOf(Party.MERCHANT.subject(basket.merchant()).array());
     }
 }

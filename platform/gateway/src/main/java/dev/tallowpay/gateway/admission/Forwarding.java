@@ -24,7 +24,6 @@ import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.rpc.wire.FieldReader;
-import dev.tallowpay.rpc.wire.Span;
 import java.util.function.Consumer;
 
 /** Carries one attempt to the pricing tier whenever admission says so, and turns its end into a {@link Verdict}. */
@@ -66,6 +65,7 @@ final class Forwarding implements Job {
     private final Trace trace;
     private final byte[] body;
     private final int keptBytes;
+    private final boolean funding;
     private final Cancellation cancellation;
     private final Consumer<Verdict> done;
 
@@ -76,6 +76,7 @@ final class Forwarding implements Job {
         this.claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT, behind);
         this.trace = attempt.trace();
         this.body = attempt.body();
+        this.funding = head.flow() == Flow.PAYMENT && FieldReader.has(body, Request.FUND_FIELD_NUMBER);
         this.keptBytes = attempt.keptBytes();
         this.cancellation = attempt.cancellation();
         this.done = done;
@@ -140,10 +141,6 @@ final class Forwarding implements Job {
         way.pricing.call(new Call(context, head.shard(), body), new Sent(send, context));
     }
 
-    private boolean isFunding() {
-        return head.flow() == Flow.PAYMENT && new FieldReader(Span.of(body)).seek(Request.FUND_FIELD_NUMBER);
-    }
-
     private void end(Verdict verdict) {
         way.metrics.ended(head.flow(), verdict);
         done.accept(verdict);
@@ -163,7 +160,7 @@ final class Forwarding implements Job {
         public void accept(Reply reply) {
             Feedback feedback = context.feedback();
             send.allowed(feedback.retryShare(), reply instanceof Reply.Answer);
-            if (!(reply instanceof Reply.Refused) && isFunding()) {
+            if (!(reply instanceof Reply.Refused) && funding) {
                 // It reads its order, and then writes to two shards.
                 send.callsAgain();
                 send.callsAgain();

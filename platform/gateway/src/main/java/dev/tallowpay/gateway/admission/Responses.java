@@ -32,6 +32,9 @@ final class Responses {
     }
 
     static Postponement postponement(Reply.Answer answer) {
+        if (!FieldReader.has(answer.body(), Response.REJECTION_FIELD_NUMBER)) {
+            return Postponement.NONE;
+        }
         Span rejection = FieldReader.spanOf(Span.of(answer.body()), Response.REJECTION_FIELD_NUMBER);
         long reason = FieldReader.integerOf(rejection, Rejection.REASON_FIELD_NUMBER);
         if (reason == Rejection.Reason.ORDER_NOT_SETTLED_VALUE) {

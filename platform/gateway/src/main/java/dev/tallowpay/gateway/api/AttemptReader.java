@@ -1,7 +1,9 @@
 package dev.tallowpay.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request;
@@ -104,8 +106,9 @@ final class AttemptReader {
         String subject = draft == null
                 ? token.subject()
                 : Party.SHOPPER.subject(draft.offer().getShopper());
-        long caller = hashes.of(subject);
-        int slot = Placement.slotOf(subject);
+        byte[] subjectInUtf8 = subject.getBytes(UTF_8);
+        long caller = hashes.of(subjectInUtf8);
+        int slot = Placement.slotOf(subjectInUtf8);
         IntSupplier holder = new HolderOfSlot(placement, slot);
         Head head = new Head(
                 route.flow,
@@ -131,11 +134,29 @@ final class AttemptReader {
             return ~Hashes.extend(caller, OperationReader.keyIn(target));
         }
         return key != null
-                ? Hashes.extend(caller, key)
+                ? Hashes.extend(caller, Texts.ascii(key))
                 : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body());
     }
 
     Attempt read(Opened opened, String requestId) throws BadRequest {
+        if (opened.target().route() != Route.CHECKOUT) {
+            Payload asked = operation(opened);
+            return attempt(opened, asked, asked, requestId);
+        }
+        Checkout checkout = OperationReader.checkout(opened.inbound().body());
+        if (checkout.getClearBought()) {
+            features.require(Features.MARKETPLACE, "this request");
+        }
+        Payload asked = checkout.getOffer().isEmpty()
+                ? Payload.of(checkout, writer)
+                : Payload.of(Request.newBuilder().setCheckout(checkout).build());
+        Payload sent = offers.concern(checkout)
+                ? offers.inPlaceOf(checkout, opened.subject(), requireNonNull(opened.key()))
+                : asked;
+        return attempt(opened, asked, sent, requestId);
+    }
+
+    private Payload operation(Opened opened) throws BadRequest {
         Draft draft = opened.draft();
         Request built = draft == null
                 ? OperationReader.read(opened.target(), opened.inbound().body())
@@ -144,13 +165,10 @@ final class AttemptReader {
             built = Request.newBuilder().setReadAnyOrder(built.getReadOrder()).build();
         }
         features.require(Operation.of(built.getOperationCase()).format(), "this request");
-        if (built.getCheckout().getClearBought()) {
-            features.require(Features.MARKETPLACE, "this request");
-        }
-        Payload asked = Payload.of(built);
-        Payload sent = built.hasCheckout() && offers.concern(built.getCheckout())
-                ? offers.inPlaceOf(built.getCheckout(), opened.subject(), requireNonNull(opened.key()))
-                : asked;
+        return Payload.of(built);
+    }
+
+    private Attempt attempt(Opened opened, Payload asked, Payload sent, String requestId) {
         String merchant = sent.merchant();
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
@@ -167,12 +185,12 @@ final class AttemptReader {
 
     /** The fingerprint is of what was asked, whatever operation is sent for it. */
     private byte[] encode(Opened opened, byte[] asked, Payload sent, String requestId) {
-        writer.span(Request.CALLER_FIELD_NUMBER, Span.of(opened.subject()))
-                .span(Request.REQUEST_ID_FIELD_NUMBER, Span.of(requestId))
+        writer.text(Request.CALLER_FIELD_NUMBER, opened.subject())
+                .span(Request.REQUEST_ID_FIELD_NUMBER, Span.of(Texts.ascii(requestId)))
                 .fields(Span.of(sent.bytes()));
         String key = opened.key();
         if (key != null) {
-            writer.span(Request.KEY_FIELD_NUMBER, Span.of(key))
+            writer.span(Request.KEY_FIELD_NUMBER, Span.of(Texts.ascii(key)))
                     .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(asked));
         }
         if (opened.target().route().write() && revocations.storeChecks()) {

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier;
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.bytes.Literal;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.oidc.ProviderTokens;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds a request's bearer token, and has it checked as the cluster's own or as a provider's. */
 final class Authenticator {
     private static final String BEARER = "Bearer ";
+    private static final Literal AS_USUALLY_SPELLED = new Literal(BEARER);
 
     private final TokenVerifier own;
     private final Supplier<@Nullable ProviderTokens> providers;
@@ -34,7 +36,7 @@ final class Authenticator {
     @Nullable
     Check check(Inbound request, Deadline deadline, Consumer<Check> later) throws BadRequest {
         AsciiString header = request.header(Header.AUTHORIZATION);
-        if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+        if (header == null || !isBearer(header)) {
             throw Problem.MISSING_TOKEN.because("send the header Authorization: Bearer TOKEN");
         }
         byte[] text = header.array();
@@ -48,6 +50,11 @@ final class Authenticator {
             return own.check(text, start, end, epochMillis());
         }
         return theirs.check(new AsciiString(text, start, end - start, false), request, deadline, later);
+    }
+
+    private static boolean isBearer(AsciiString header) {
+        return (header.length() >= BEARER.length() && AS_USUALLY_SPELLED.isAt(header.array(), header.arrayOffset()))
+                || header.regionMatches(true, 0, BEARER, 0, BEARER.length());
     }
 
     /** Read no more often than the clock moves. */

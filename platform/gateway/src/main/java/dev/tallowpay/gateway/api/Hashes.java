@@ -20,6 +20,10 @@ final class Hashes {
         return extend(seed, text);
     }
 
+    long of(byte[] text) {
+        return extend(seed, text);
+    }
+
     static long extend(long start, String text) {
         return extend(start, text.getBytes(UTF_8));
     }

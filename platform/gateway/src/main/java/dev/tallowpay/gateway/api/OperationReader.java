@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Capture;
 import dev.tallowpay.domain.CartLine;
+import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.OrderRef;
@@ -14,6 +15,7 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.StockChange;
 import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a request asks for from its path, query and body. */
 final class OperationReader {
@@ -24,16 +26,26 @@ final class OperationReader {
     /** The result has an operation whose values are all within the limits. */
     static Request read(Target target, byte[] body) throws BadRequest {
         Request request = operation(Request.newBuilder(), target, body).build();
-        String fault = Requests.fault(request);
+        refuseFor(Requests.fault(request));
+        return request;
+    }
+
+    /** The same for most requests, with no {@link Request} around it. */
+    static Checkout checkout(byte[] body) throws BadRequest {
+        Checkout checkout = JsonReader.parse(body, Bodies::checkout);
+        refuseFor(Requests.checkoutFault(checkout));
+        return checkout;
+    }
+
+    private static void refuseFor(@Nullable String fault) throws BadRequest {
         if (fault != null) {
             throw Problem.INVALID_FIELD.because(fault);
         }
-        return request;
     }
 
     private static Request.Builder operation(Request.Builder request, Target target, byte[] body) throws BadRequest {
         return switch (target.route()) {
-            case CHECKOUT -> request.setCheckout(JsonReader.parse(body, Bodies::checkout));
+            case CHECKOUT -> request.setCheckout(checkout(body));
             case QUOTE -> request.setQuote(JsonReader.parse(body, Bodies::quote));
             case ADD_TO_CART -> request.setAddToCart(JsonReader.parse(body, Bodies::cartLine));
             case SET_CART_LINE ->

@@ -1,9 +1,7 @@
 package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.rpc.Loop;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +24,26 @@ public final class Stages {
     /** A body counts as one more request for each so many of its bytes. */
     private static final int BYTES_PER_REQUEST = 2 << 10;
 
+    private static final int STAGES = Stage.values().length;
+
+    private static final class Batch {
+        private Runnable[] tasks = new Runnable[BATCH / 4];
+        private int begun;
+        private int count;
+
+        void add(Runnable task) {
+            if (count == tasks.length) {
+                tasks = Arrays.copyOf(tasks, 4 * count);
+            }
+            tasks[count++] = task;
+        }
+    }
+
     private final @Nullable Loop loop;
-    private final List<ArrayDeque<Runnable>> queues =
-            Stream.of(Stage.values()).map(_ -> new ArrayDeque<Runnable>()).toList();
+
+    /** By stage. They are new in each turn, since storing into an array that has grown old costs the collector's barrier. */
+    private Batch[] batches = {};
+
     private final Runnable endTurn = this::endTurn;
     private int waiting;
     private int arrivals;
@@ -46,12 +61,14 @@ public final class Stages {
             task.run();
             return;
         }
-        queues.get(stage.ordinal()).add(task);
-        waiting++;
         if (!awaitsEndOfTurn) {
             awaitsEndOfTurn = true;
+            batches = new Batch[STAGES];
+            Arrays.setAll(batches, _ -> new Batch());
             loop.atEndOfTurn(endTurn);
         }
+        batches[stage.ordinal()].add(task);
+        waiting++;
     }
 
     /** Call before each request. Those that are refused unread count too, or the others would wait for a whole flood. */
@@ -71,8 +88,8 @@ public final class Stages {
         arrivals = 0;
         try {
             while (waiting > 0) {
-                for (int stage = 0; stage < queues.size(); stage++) {
-                    run(queues.get(stage));
+                for (Batch batch : batches) {
+                    run(batch);
                 }
             }
         } finally {
@@ -80,11 +97,14 @@ public final class Stages {
         }
     }
 
-    private void run(ArrayDeque<Runnable> queue) {
-        for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
+    private void run(Batch batch) {
+        while (batch.begun < batch.count) {
             waiting--;
-            task.run();
+            batch.tasks[batch.begun++].run();
         }
+        Arrays.fill(batch.tasks, 0, batch.count, null);
+        batch.begun = 0;
+        batch.count = 0;
     }
 
     private void endTurn() {

@@ -1,14 +1,23 @@
 package dev.tallowpay.gateway.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tallowpay.gateway.http.Syntax;
 import io.netty.util.AsciiString;
 
 /** The plain kinds of text that headers and paths hold. */
 final class Texts {
+    private static final int DIGITS_THAT_FIT = 18;
+
     private Texts() {}
 
     static boolean printable(AsciiString text, int maxLength) {
         return !text.isEmpty() && text.length() <= maxLength && Syntax.isPrintable(text);
+    }
+
+    /** For text that is known to be ASCII. Encoding it as UTF-8 would look at every character once more. */
+    static byte[] ascii(String text) {
+        return text.getBytes(ISO_8859_1);
     }
 
     static String printableRule(int maxLength) {
@@ -23,7 +32,8 @@ final class Texts {
             if (digit < 0 || digit > 9) {
                 return -1;
             }
-            value = value > (Long.MAX_VALUE - digit) / 10 ? Long.MAX_VALUE : value * 10 + digit;
+            boolean fits = i < DIGITS_THAT_FIT || value <= (Long.MAX_VALUE - digit) / 10;
+            value = fits ? value * 10 + digit : Long.MAX_VALUE;
         }
         return text.isEmpty() ? -1 : value;
     }

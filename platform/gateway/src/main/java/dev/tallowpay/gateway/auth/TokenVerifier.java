@@ -87,6 +87,7 @@ public final class TokenVerifier {
     private static final String AUDIENCE = "tallowpay";
 
     private final Supplier<List<TokenKeys.Key>> accepted;
+    private final byte[] signature = new byte[SIGNATURE_CHARS];
     private List<TokenKeys.Key> keys = List.of();
     private List<Mac> macs = List.of();
 
@@ -140,8 +141,9 @@ public final class TokenVerifier {
         for (int at = 0; at < macs.size(); at++) {
             Mac mac = macs.get(at);
             mac.update(text, start, claimsEnd - start);
+            ENCODER.encode(mac.doFinal(), signature);
             // Comparing the encoded form leaves a signature only one spelling.
-            if (isSignature(ENCODER.encode(mac.doFinal()), text, claimsEnd + 1)) {
+            if (isSignature(signature, text, claimsEnd + 1)) {
                 return keys.get(at);
             }
         }

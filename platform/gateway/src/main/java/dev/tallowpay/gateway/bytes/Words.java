@@ -22,9 +22,20 @@ public final class Words {
         return ((word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & TOP_BITS) != 0;
     }
 
+    /** How many of its first bytes are ASCII that a JSON string holds as it is. A borrow disturbs only the later ones. */
+    public static int plainInJson(long word) {
+        long others = word | (word - ' ' * EACH_BYTE) | firstOf(word, '"') | firstOf(word, '\\');
+        return Long.numberOfTrailingZeros(others & TOP_BITS) / Byte.SIZE;
+    }
+
     public static boolean has(long word, char ascii) {
+        return (firstOf(word, ascii) & TOP_BITS) != 0;
+    }
+
+    /** The lowest top bit that is set is that of the first such byte. */
+    private static long firstOf(long word, char ascii) {
         long zeroWhereEqual = word ^ (ascii * EACH_BYTE);
-        return ((zeroWhereEqual - EACH_BYTE) & ~zeroWhereEqual & TOP_BITS) != 0;
+        return (zeroWhereEqual - EACH_BYTE) & ~zeroWhereEqual;
     }
 
     /** The value of eight hexadecimal digits in lower case; negative if the word is anything else. */

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tallowpay.gateway.bytes.Literal;
+import dev.tallowpay.gateway.bytes.Words;
 
 /**
  * Walks JSON (RFC 8259) in place, strictly, and makes no object but the strings that it is asked for. Setting up a
@@ -104,22 +105,39 @@ public final class JsonCursor {
 
     /** An escape may yield half a surrogate pair, which is the caller's to refuse. */
     public String string() throws MalformedJson {
-        int start = ++at;
-        boolean plain = true;
-        at = endOfPlain(text, start);
+        int start = at + 1;
+        int end = endOfPlain(text, start);
+        if (end == text.length || text[end] != '"') {
+            at = end;
+            return restOfString(start);
+        }
+        at = end + 1;
+        return ascii(start, end);
+    }
+
+    @SuppressWarnings("deprecation") // The other constructors first find out what their charset is.
+    private String ascii(int start, int end) {
+        return new String(text, 0, start, end - start);
+    }
+
+    private String restOfString(int start) throws MalformedJson {
         for (int next = current(); next != '"'; next = current()) {
             if (next < ' ') {
                 throw malformed();
             }
-            plain &= next != '\\' && next < 0x80;
             at = Math.min(at + (next == '\\' ? 2 : 1), text.length);
         }
-        int end = at++;
-        return plain ? new String(text, start, end - start, ISO_8859_1) : Escapes.decode(text, start, end);
+        return Escapes.decode(text, start, at++);
     }
 
     private static int endOfPlain(byte[] text, int start) {
         int end = start;
+        for (; end + Long.BYTES <= text.length; end += Long.BYTES) {
+            int plain = Words.plainInJson(Words.at(text, end));
+            if (plain < Long.BYTES) {
+                return end + plain;
+            }
+        }
         while (end < text.length && text[end] >= ' ' && text[end] != '"' && text[end] != '\\') {
             end++;
         }
@@ -128,6 +146,26 @@ public final class JsonCursor {
 
     /** The value of a number, or {@link #NOT_WHOLE} or {@link #TOO_LARGE}. */
     public long wholeNumber() throws MalformedJson {
+        int digit = current() - '0';
+        if (digit > 0 && digit <= 9) {
+            long value = digit;
+            int end = at + 1;
+            for (; end < text.length && end - at < MAX_DIGITS - 1 && isDigit(text[end]); end++) {
+                value = value * 10 + text[end] - '0';
+            }
+            if (end < text.length && (text[end] == ',' || text[end] == '}')) {
+                at = end;
+                return value;
+            }
+        }
+        return anyNumber();
+    }
+
+    private static boolean isDigit(int next) {
+        return next >= '0' && next <= '9';
+    }
+
+    private long anyNumber() throws MalformedJson {
         boolean negative = take('-');
         int start = at;
         long value = take('0') ? 0 : digits();
@@ -156,7 +194,7 @@ public final class JsonCursor {
     private long digits() throws MalformedJson {
         int start = at;
         long value = 0;
-        for (int next = current(); next >= '0' && next <= '9'; next = current()) {
+        for (int next = current(); isDigit(next); next = current()) {
             value = value * 10 + next - '0';
             at++;
         }
@@ -224,7 +262,12 @@ public final class JsonCursor {
 
     private int skipSpace() {
         int next = current();
-        while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
+        return next > ' ' ? next : skipSomeSpace();
+    }
+
+    private int skipSomeSpace() {
+        int next = current();
+        while (next == ' ' || next == '\n' || next == '\r' || next == '\t') {
             at++;
             next = current();
         }

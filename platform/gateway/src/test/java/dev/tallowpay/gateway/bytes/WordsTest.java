@@ -21,6 +21,8 @@ class WordsTest {
                 assertThat(Words.hex(word)).isEqualTo(spelled.matches("[0-9a-f]+") ? Long.parseLong(spelled, 16) : -1);
                 assertThat(Words.hasUnprintable(word)).isEqualTo(value < ' ' || value > '~');
                 assertThat(Words.has(word, '"')).isEqualTo(value == '"');
+                boolean plain = value >= ' ' && value < 0x80 && value != '"' && value != '\\';
+                assertThat(Words.plainInJson(word)).isEqualTo(plain ? Long.BYTES : place);
             }
         }
     }

@@ -13,7 +13,8 @@ import com.google.protobuf.WireFormat;
  * a node of this cluster wrote: text is not checked, and a malformed message is a bug and throws.
  */
 public final class FieldReader {
-    private static final int NEITHER_VARINT_NOR_LENGTH = 0b101;
+    /** The bits of a tag that goes on, or whose field has neither a number nor a length. */
+    private static final int NO_SHORT_TAG = 0b1000_0101;
 
     private final byte[] bytes;
     private int end;
@@ -31,14 +32,38 @@ public final class FieldReader {
 
     /** The content of the first string, bytes or message field of this number; empty if there is none. */
     public static Span spanOf(Span message, int number) {
-        var field = new FieldReader(message);
-        return field.seek(number) ? field.span() : Span.EMPTY;
+        byte[] bytes = message.array();
+        int found = find(bytes, message.offset(), message.offset() + message.length(), number);
+        if (found < 0) {
+            return Span.EMPTY;
+        }
+        int lengthAt = afterVarint(bytes, found);
+        return new Span(bytes, afterVarint(bytes, lengthAt), (int) varintAt(bytes, lengthAt));
     }
 
     /** The {@link #integer} of the first field of this number, or 0. */
     public static long integerOf(Span message, int number) {
-        var field = new FieldReader(message);
-        return field.seek(number) ? field.value : 0;
+        byte[] bytes = message.array();
+        int found = find(bytes, message.offset(), message.offset() + message.length(), number);
+        return found < 0 ? 0 : valueAt(bytes, afterVarint(bytes, found), bytes[found]);
+    }
+
+    public static boolean has(byte[] message, int number) {
+        return find(message, 0, message.length, number) >= 0;
+    }
+
+    /** Where the first field of this number begins, or -1. Unlike a reader, it leaves nothing on the heap. */
+    private static int find(byte[] bytes, int start, int end, int number) {
+        for (int at = start; at < end; ) {
+            int tag = (int) varintAt(bytes, at);
+            int next = afterValue(bytes, afterVarint(bytes, at), tag);
+            check(next <= end);
+            if (WireFormat.getTagFieldNumber(tag) == number) {
+                return at;
+            }
+            at = next;
+        }
+        return -1;
     }
 
     public static long sint64Of(Span message, int number) {
@@ -60,34 +85,25 @@ public final class FieldReader {
         if (at == end) {
             return false;
         }
-        tag = (int) readVarint();
-        // Most fields have a length or a number of one byte.
-        if ((tag & NEITHER_VARINT_NOR_LENGTH) != 0 || bytes[at] < 0) {
-            return readValue();
-        }
-        return readShortValue();
+        // Most fields have a tag of one byte, and a length or a number of one byte.
+        int first = bytes[at];
+        return ((first & NO_SHORT_TAG) == 0 && bytes[at + 1] >= 0) ? readShort(first) : readAny();
     }
 
-    private boolean readShortValue() {
-        int first = bytes[at];
-        value = first;
-        at += 1 + ((tag & WIRETYPE_LENGTH_DELIMITED) >> 1) * first;
+    private boolean readShort(int shortTag) {
+        int second = bytes[at + 1];
+        tag = shortTag;
+        value = second;
+        at += 2 + ((shortTag & WIRETYPE_LENGTH_DELIMITED) >> 1) * second;
         check(at <= end);
         return true;
     }
 
-    private boolean readValue() {
-        switch (WireFormat.getTagWireType(tag)) {
-            case WIRETYPE_VARINT -> value = readVarint();
-            case WIRETYPE_LENGTH_DELIMITED -> {
-                value = readVarint();
-                at += (int) value;
-                check(value >= 0 && value <= end);
-            }
-            case WIRETYPE_FIXED64 -> value = readFixed(Long.BYTES);
-            case WIRETYPE_FIXED32 -> value = readFixed(Integer.BYTES);
-            default -> check(false);
-        }
+    private boolean readAny() {
+        int valueStart = afterVarint(bytes, at);
+        tag = (int) varintAt(bytes, at);
+        value = valueAt(bytes, valueStart, tag);
+        at = afterValue(bytes, valueStart, tag);
         check(at <= end);
         return true;
     }
@@ -138,27 +154,54 @@ public final class FieldReader {
         return all >= 0;
     }
 
-    private long readVarint() {
-        return bytes[at] >= 0 ? bytes[at++] : readLongVarint();
+    /** A number, or else a length. Of the tag only the first byte is needed. */
+    private static long valueAt(byte[] bytes, int at, int tag) {
+        return switch (WireFormat.getTagWireType(tag)) {
+            case WIRETYPE_FIXED64 -> (long) Puts.LONG.get(bytes, at);
+            case WIRETYPE_FIXED32 -> Integer.toUnsignedLong((int) Puts.INT.get(bytes, at));
+            default -> varintAt(bytes, at);
+        };
     }
 
-    private long readLongVarint() {
+    private static int afterValue(byte[] bytes, int at, int tag) {
+        int type = WireFormat.getTagWireType(tag);
+        if (type == WIRETYPE_LENGTH_DELIMITED) {
+            return bytes[at] >= 0 ? at + 1 + bytes[at] : afterLongContent(bytes, at);
+        }
+        return type == WIRETYPE_VARINT ? afterVarint(bytes, at) : at + fixedBytes(type);
+    }
+
+    private static int afterLongContent(byte[] bytes, int at) {
+        long length = longVarintAt(bytes, at);
+        check(length >= 0 && length <= bytes.length - at);
+        return afterVarint(bytes, at) + (int) length;
+    }
+
+    private static int fixedBytes(int type) {
+        check(type == WIRETYPE_FIXED64 || type == WIRETYPE_FIXED32);
+        return type == WIRETYPE_FIXED64 ? Long.BYTES : Integer.BYTES;
+    }
+
+    private static long varintAt(byte[] bytes, int at) {
+        return bytes[at] >= 0 ? bytes[at] : longVarintAt(bytes, at);
+    }
+
+    private static long longVarintAt(byte[] bytes, int start) {
         long result = 0;
-        for (int shift = 0; ; shift += 7) {
-            byte next = bytes[at++];
-            result |= (next & 0x7FL) << shift;
-            if (next >= 0) {
+        for (int at = start, shift = 0; ; at++, shift += 7) {
+            result |= (bytes[at] & 0x7FL) << shift;
+            if (bytes[at] >= 0) {
                 return result;
             }
         }
     }
 
-    private long readFixed(int count) {
-        long result = 0;
-        for (int i = 0; i < count; i++) {
-            result |= (bytes[at++] & 0xFFL) << (Byte.SIZE * i);
+    private static int afterVarint(byte[] bytes, int start) {
+        int at = start;
+        while (bytes[at] < 0) {
+            at++;
         }
-        return result;
+        return at + 1;
     }
 
     private static void check(boolean wellFormed) {

@@ -46,9 +46,8 @@ public final class FieldWriter {
     public FieldWriter fixed64(int field, long value) {
         if (value != 0) {
             tag(field, WIRETYPE_FIXED64, 0);
-            for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-                bytes[at++] = (byte) (value >>> shift);
-            }
+            Puts.LONG.set(bytes, at, value);
+            at += Long.BYTES;
         }
         return this;
     }
@@ -62,6 +61,31 @@ public final class FieldWriter {
     public FieldWriter presentSpan(int field, Span content) {
         tag(field, WIRETYPE_LENGTH_DELIMITED, content.length());
         at = content.copyTo(bytes, putVarint(at, content.length()));
+        return this;
+    }
+
+    /** For a string field that is not optional, nor in a oneof. Short ASCII is written with no copy in between. */
+    public FieldWriter text(int field, String text) {
+        int length = text.length();
+        if (length == 0 || length > Byte.MAX_VALUE) {
+            return span(field, Span.of(text));
+        }
+        int start = at;
+        tag(field, WIRETYPE_LENGTH_DELIMITED, length);
+        byte[] target = bytes;
+        int first = at + 1;
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            char next = text.charAt(i);
+            target[first + i] = (byte) next;
+            all |= next;
+        }
+        if (all > Byte.MAX_VALUE) {
+            at = start;
+            return span(field, Span.of(text));
+        }
+        target[at] = (byte) length;
+        at = first + length;
         return this;
     }
 
@@ -100,17 +124,21 @@ public final class FieldWriter {
 
     /** Returns the message, and is ready for the next. */
     public byte[] finish() {
-        return lend().toByteArray();
+        return Arrays.copyOf(bytes, takeLength());
     }
 
     /** The same without a copy, so the next message overwrites it. */
     public Span lend() {
+        return new Span(bytes, 0, takeLength());
+    }
+
+    private int takeLength() {
         if (depth != 0) {
             throw new IllegalStateException("a message field was not ended");
         }
-        Span message = new Span(bytes, 0, at);
+        int length = at;
         at = 0;
-        return message;
+        return length;
     }
 
     private void tag(int field, int wireType, int contentBytes) {

@@ -29,6 +29,13 @@ public record Span(byte[] array, int offset, int length) {
         return of(joined);
     }
 
+    /** {@link #join} for two. */
+    public Span plus(Span more) {
+        byte[] joined = new byte[length + more.length];
+        more.copyTo(joined, copyTo(joined, 0));
+        return of(joined);
+    }
+
     public String text() {
         return new String(array, offset, length, UTF_8);
     }

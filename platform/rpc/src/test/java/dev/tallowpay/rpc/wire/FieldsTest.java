@@ -42,6 +42,10 @@ class FieldsTest {
             assertThat(inner.next()).isTrue();
             assertThat(inner.span().toByteArray()).isEqualTo(content);
             assertThat(inner.next()).isFalse();
+            assertThat(FieldReader.integerOf(outer.span(), 3_000)).isEqualTo(number);
+            assertThat(FieldReader.sint64Of(outer.span(), 20)).isEqualTo(number);
+            assertThat(FieldReader.spanOf(outer.span(), 4).toByteArray()).isEqualTo(content);
+            assertThat(FieldReader.has(outer.span().toByteArray(), 5)).isFalse();
             assertThat(outer.next() && outer.integer() == 7 && !outer.next()).isTrue();
         }
     }
@@ -59,6 +63,8 @@ class FieldsTest {
 
         for (int length = 1; length < message.length; length++) {
             assertThatRuntimeException().isThrownBy(new FieldReader(new Span(message, 0, length))::next);
+            Span cut = new Span(message, 0, length);
+            assertThatRuntimeException().isThrownBy(() -> FieldReader.spanOf(cut, 1));
         }
     }
 

@@ -7,8 +7,8 @@ import java.security.MessageDigest;
  * SHA-256 for texts of a block or two, where the JDK's bookkeeping takes longer than the hash. Once a digest has run without
  * the processor's instructions, it wipes a work array after every text. A new one has none, so it is replaced now and then.
  */
-final class ShortSha256 {
-    static final int BYTES = 32;
+public final class ShortSha256 {
+    public static final int BYTES = 32;
 
     private static final int TEXTS_OF_ONE_DIGEST = 1 << 14;
     private static final ThreadLocal<ShortSha256> OF_THREADS = ThreadLocal.withInitial(ShortSha256::new);
@@ -18,12 +18,12 @@ final class ShortSha256 {
 
     private ShortSha256() {}
 
-    static ShortSha256 ofThisThread() {
+    public static ShortSha256 ofThisThread() {
         return OF_THREADS.get();
     }
 
     /** The hash of the array's first bytes takes their place. It must have room for that. */
-    void replace(byte[] text, int length) {
+    public void replace(byte[] text, int length) {
         if (++texts % TEXTS_OF_ONE_DIGEST == 0) {
             digest = Names.newSha256();
         }

@@ -44,6 +44,9 @@ public final class RevokedTokens {
     /** By slot, what its row holds. Any thread may read it. */
     private final AtomicReferenceArray<RevocationList> lists = new AtomicReferenceArray<>(Placement.SLOTS);
 
+    /** No list has had a later time since the start. Most tokens are newer, and need no look at their slot. */
+    private long latestOfAllS = Long.MIN_VALUE;
+
     RevokedTokens(Rows rows, Table table, GroupRecord.Builder group) {
         this.rows = rows;
         this.table = table;
@@ -131,7 +134,9 @@ public final class RevokedTokens {
     }
 
     private void keep(int slot, byte @Nullable [] list) {
-        lists.set(slot, list == null ? null : Records.parse(RevocationList.parser(), list));
+        RevocationList parsed = list == null ? null : Records.parse(RevocationList.parser(), list);
+        lists.set(slot, parsed);
+        latestOfAllS = parsed == null ? latestOfAllS : Math.max(latestOfAllS, RevocationLists.latestS(parsed));
     }
 
     public boolean has(byte[] owner, long beforeS) {
@@ -142,7 +147,7 @@ public final class RevokedTokens {
 
     /** Whether the token is later than all of its slot's revocations. */
     boolean isClearOf(byte[] owner, long issuedS) {
-        RevocationList list = lists.get(StorageKeys.slot(owner));
+        RevocationList list = issuedS >= latestOfAllS ? null : lists.get(StorageKeys.slot(owner));
         return list == null || issuedS >= RevocationLists.latestS(list);
     }
 

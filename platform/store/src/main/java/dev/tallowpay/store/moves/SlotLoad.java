@@ -17,6 +17,11 @@ public final class SlotLoad {
     private final Step step;
     private int[] earlier = new int[Placement.SLOTS];
     private int[] latest = new int[Placement.SLOTS];
+
+    /** Slots that are yet to be counted. One at a time, each would wait for its miss of the processor's cache. */
+    private final short[] uncounted = new short[2_048];
+
+    private int uncountedSize;
     private long earlierFromMillis;
     private long latestFromMillis;
     private long changesSeen = -1;
@@ -30,6 +35,7 @@ public final class SlotLoad {
         long now = step.logTimeMs();
         boolean moved = holdings.changes() != changesSeen;
         if (moved || now - latestFromMillis >= PERIOD_MILLIS) {
+            countAll();
             earlier = moved ? new int[Placement.SLOTS] : latest;
             earlierFromMillis = moved ? now : latestFromMillis;
             latest = new int[Placement.SLOTS];
@@ -39,10 +45,21 @@ public final class SlotLoad {
     }
 
     public void count(byte[] owner) {
-        latest[StorageKeys.slot(owner)]++;
+        uncounted[uncountedSize++] = (short) StorageKeys.slot(owner);
+        if (uncountedSize == uncounted.length) {
+            countAll();
+        }
+    }
+
+    private void countAll() {
+        for (int i = 0; i < uncountedSize; i++) {
+            latest[uncounted[i]]++;
+        }
+        uncountedSize = 0;
     }
 
     public GroupStanding.Builder addTo(GroupStanding.Builder standing) {
+        countAll();
         holdings.held().stream().forEach(slot -> standing.addLoad(earlier[slot] + latest[slot]));
         long millis = holdings.changes() == changesSeen ? step.logTimeMs() - earlierFromMillis : 0;
         return standing.setLoadMillis(Math.clamp(millis, 0, Integer.MAX_VALUE));

@@ -1,11 +1,11 @@
 package dev.tallowpay.store.recent;
 
+import dev.tallowpay.store.table.RawMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.LongBuffer;
 import java.util.function.IntPredicate;
 
-/** From hashes to any number of addresses, by open addressing. It keeps half of each hash, so a hit must be confirmed. */
+/** From hashes to any number of addresses, by open addressing. It keeps half of each hash, so a hit must be confirmed. For the applying thread. */
 final class AddressIndex {
     static final int NONE = -1;
 
@@ -14,7 +14,9 @@ final class AddressIndex {
     private final Arena memory;
 
     /** Each is half a hash and one more than an address, or 0. */
-    private LongBuffer cells;
+    private RawMemory cells;
+
+    private int cellCount = 256;
 
     private int size;
 
@@ -22,9 +24,12 @@ final class AddressIndex {
      * Additions wait here until the next search, so that their misses of the processor's cache overlap. A follower seldom
      * searches for anything but keys, and so never places the rest.
      */
-    private LongBuffer waiting;
+    private RawMemory waiting;
+
+    private int waitingRoom = PLACED_TOGETHER;
 
     private int waitingCount;
+    private final long[] placing = new long[PLACED_TOGETHER];
 
     /** Keeps the compiler from dropping a prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -32,37 +37,59 @@ final class AddressIndex {
 
     AddressIndex(Arena memory) {
         this.memory = memory;
-        cells = OffHeap.longs(memory, 256);
-        waiting = OffHeap.longs(memory, PLACED_TOGETHER);
+        cells = new RawMemory(memory, cellCount * Long.BYTES);
+        waiting = new RawMemory(memory, waitingRoom * Long.BYTES);
     }
 
     void add(long hash, int address) {
-        if (waitingCount == waiting.capacity()) {
-            waiting = OffHeap.doubled(memory, waiting);
+        if (waitingCount == waitingRoom) {
+            waitLonger();
         }
-        waiting.put(waitingCount++, cellOf(hash, address));
+        waiting.set(waitingCount++ * Long.BYTES, cellOf(hash, address));
     }
 
-    private void grow(int length) {
-        LongBuffer old = cells;
-        cells = OffHeap.longs(memory, length);
-        for (int at = 0; at < old.capacity(); at++) {
-            if (old.get(at) != 0) {
-                place(old.get(at));
+    /** For a hash that has just been sought. */
+    void addNow(long hash, int address) {
+        makeRoomFor(1);
+        place(cellOf(hash, address));
+    }
+
+    private void waitLonger() {
+        MemorySegment full = waiting.segment();
+        waitingRoom *= 2;
+        waiting = new RawMemory(memory, waitingRoom * Long.BYTES);
+        waiting.segment().copyFrom(full);
+    }
+
+    private void makeRoomFor(int more) {
+        size += more;
+        if (size > cellCount * 5L / 8) {
+            grow();
+        }
+    }
+
+    private void grow() {
+        RawMemory old = cells;
+        int oldCount = cellCount;
+        cellCount = 2 * Integer.highestOneBit((int) (size * 8L / 5));
+        cells = new RawMemory(memory, cellCount * Long.BYTES);
+        for (int at = 0; at < oldCount; at++) {
+            if (old.get(at * Long.BYTES) != 0) {
+                place(old.get(at * Long.BYTES));
             }
         }
     }
 
     void placeWaiting() {
-        size += waitingCount;
-        if (size > cells.capacity() * 5L / 8) {
-            grow(2 * Integer.highestOneBit((int) (size * 8L / 5)));
-        }
+        makeRoomFor(waitingCount);
         for (int from = 0; from < waitingCount; from += PLACED_TOGETHER) {
-            int to = Math.min(waitingCount, from + PLACED_TOGETHER);
-            prefetchWaiting(from, to);
-            for (int i = from; i < to; i++) {
-                place(waiting.get(i));
+            int count = Math.min(waitingCount - from, PLACED_TOGETHER);
+            for (int i = 0; i < count; i++) {
+                placing[i] = waiting.get((from + i) * Long.BYTES);
+            }
+            prefetch(placing, count);
+            for (int i = 0; i < count; i++) {
+                place(placing[i]);
             }
         }
         waitingCount = 0;
@@ -71,45 +98,41 @@ final class AddressIndex {
     /** The first address with this hash that the test accepts, or {@link #NONE}. */
     int find(long hash, IntPredicate accepts) {
         int at = search(hash, accepts);
-        return at == NONE ? NONE : (int) cells.get(at) - 1;
+        return at == NONE ? NONE : (int) cell(at) - 1;
     }
 
     void replace(long hash, int earlier, int address) {
         // A search may replace the array.
         int at = search(hash, found -> found == earlier);
-        cells.put(at, cellOf(hash, address));
+        cells.set(at * Long.BYTES, cellOf(hash, address));
     }
 
     void prefetch(long[] hashes, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += cells.get(home(hashes[i]));
+            sum += cell(home(hashes[i]));
         }
         prefetched = sum;
     }
 
     void clear() {
         if (size > 0) {
-            MemorySegment.ofBuffer(cells).fill((byte) 0);
+            cells.segment().fill((byte) 0);
         }
         size = 0;
         waitingCount = 0;
     }
 
-    private void prefetchWaiting(int from, int to) {
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += cells.get(home(waiting.get(i)));
-        }
-        prefetched = sum;
+    private long cell(int at) {
+        return cells.get(at * Long.BYTES);
     }
 
     private int search(long hash, IntPredicate accepts) {
         if (waitingCount > 0) {
             placeWaiting();
         }
-        for (int at = home(hash); cells.get(at) != 0; at = next(at)) {
-            if ((cells.get(at) ^ hash) >>> Integer.SIZE == 0 && accepts.test((int) cells.get(at) - 1)) {
+        for (int at = home(hash); cell(at) != 0; at = next(at)) {
+            if ((cell(at) ^ hash) >>> Integer.SIZE == 0 && accepts.test((int) cell(at) - 1)) {
                 return at;
             }
         }
@@ -118,18 +141,18 @@ final class AddressIndex {
 
     private void place(long cell) {
         int at = home(cell);
-        while (cells.get(at) != 0) {
+        while (cell(at) != 0) {
             at = next(at);
         }
-        cells.put(at, cell);
+        cells.set(at * Long.BYTES, cell);
     }
 
     private int home(long hash) {
-        return (int) (hash >>> Integer.SIZE) & (cells.capacity() - 1);
+        return (int) (hash >>> Integer.SIZE) & (cellCount - 1);
     }
 
     private int next(int at) {
-        return (at + 1) & (cells.capacity() - 1);
+        return (at + 1) & (cellCount - 1);
     }
 
     private static long cellOf(long hash, int address) {

@@ -190,7 +190,7 @@ final class Segment {
         itemBytes += Item.sizeOf(owner, message);
         order.add(StorageKeys.slot(owner), address);
         if (!Arrays.equals(keySerial, Item.NO_KEY)) {
-            keys.add(hashOfKey(ofOwner, keySerial), address);
+            keys.addNow(hashOfKey(ofOwner, keySerial), address);
         }
         return address;
     }

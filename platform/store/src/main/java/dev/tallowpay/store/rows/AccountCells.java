@@ -56,7 +56,7 @@ final class AccountCells implements Overlay, Cache {
     private boolean forgotNone = true;
 
     private long misses;
-    private int[] guesses = {};
+    private long[] guesses = {};
 
     /** Keeps the compiler from dropping a prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -85,22 +85,21 @@ final class AccountCells implements Overlay, Cache {
 
     /** Brings these accounts into the processor's cache, a step at a time for all of them, so that the misses overlap. */
     void prefetch(long[] hashes, int count, ShardKeyFilter forTheOthers) {
-        guesses = guesses.length < count ? new int[count] : guesses;
+        guess(hashes, count);
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += index.firstEntry(hashes[i]);
+            sum += guesses[i] == NONE ? forTheOthers.wordOf(hashes[i]) : cells.amount((int) guesses[i]);
         }
         for (int i = 0; i < count; i++) {
-            guesses[i] = index.guess(hashes[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            sum += guesses[i] == NONE ? forTheOthers.wordOf(hashes[i]) : cells.amount(guesses[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            int cell = Math.max(0, guesses[i]);
+            int cell = Math.max(0, (int) guesses[i]);
             sum += changed.wordOf(cell) + clean.wordOf(cell);
         }
         prefetched = sum;
+    }
+
+    private void guess(long[] hashes, int count) {
+        guesses = guesses.length < count ? new long[count] : guesses;
+        index.guess(hashes, count, guesses);
     }
 
     /**
@@ -245,11 +244,7 @@ final class AccountCells implements Overlay, Cache {
     public boolean offer(List<byte[]> keys, List<byte[]> values) {
         long[] hashes = new long[keys.size()];
         Arrays.setAll(hashes, i -> StorageKeys.hash(keys.get(i)));
-        long sum = 0;
-        for (long hash : hashes) {
-            sum += index.firstEntry(hash);
-        }
-        prefetched = sum;
+        guess(hashes, hashes.length);
         for (int i = 0; i < hashes.length; i++) {
             byte[] owner = keys.get(i);
             if (!forgotNone || cells.room() < Cells.neededFor(owner)) {

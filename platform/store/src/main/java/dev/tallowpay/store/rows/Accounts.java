@@ -94,16 +94,12 @@ public final class Accounts {
         return rows.accountMayBeOnDisk(keyHash);
     }
 
-    /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. */
+    /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. Closing must wait for the caller. */
     public void mayBeOnDisk(long[] hashes, int count, boolean[] answers) {
+        long[] guesses = new long[count];
+        index.guess(hashes, count, guesses);
         for (int i = 0; i < count; i++) {
-            answers[i] = index.firstEntry(hashes[i]) == 0;
-        }
-        for (int i = 0; i < count; i++) {
-            answers[i] = answers[i] || index.guess(hashes[i]) == NONE;
-        }
-        for (int i = 0; i < count; i++) {
-            answers[i] = answers[i] && rows.mayExist(hashes[i]);
+            answers[i] = guesses[i] == NONE && rows.mayExist(hashes[i]);
         }
     }
 

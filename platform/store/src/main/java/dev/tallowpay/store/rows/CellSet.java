@@ -21,7 +21,7 @@ final class CellSet {
     }
 
     boolean has(int cell) {
-        return (wordOf(cell) & (1L << cell)) != 0;
+        return size > 0 && (wordOf(cell) & (1L << cell)) != 0;
     }
 
     long wordOf(int cell) {

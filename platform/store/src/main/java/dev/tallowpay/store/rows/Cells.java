@@ -1,10 +1,10 @@
 package dev.tallowpay.store.rows;
 
+import dev.tallowpay.store.table.RawMemory;
 import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
@@ -56,7 +56,7 @@ final class Cells {
     private final Arena memory;
 
     /** Allocated as they are first needed. */
-    private final ByteBuffer[] pages;
+    private final RawMemory[] pages;
 
     private final int pageBits;
     private final CellSet free;
@@ -65,7 +65,7 @@ final class Cells {
     Cells(long budgetBytes, Arena memory) {
         this.memory = memory;
         int pageBytes = budgetBytes < 16L * LARGE_PAGE_BYTES ? SMALL_PAGE_BYTES : LARGE_PAGE_BYTES;
-        pages = new ByteBuffer[(int) Math.max(LEAST_PAGES, Math.min(budgetBytes, MOST_CELLS * BYTES) / pageBytes)];
+        pages = new RawMemory[(int) Math.max(LEAST_PAGES, Math.min(budgetBytes, MOST_CELLS * BYTES) / pageBytes)];
         pageBits = Integer.numberOfTrailingZeros(pageBytes / BYTES);
         free = new CellSet(most());
     }
@@ -98,18 +98,18 @@ final class Cells {
     /** Returns the first cell of an account, whose numbers must then be set. There must be room. */
     int add(byte[] owner) {
         int first = take();
-        page(first).putInt(at(first) + HEAD, headOf(owner));
+        page(first).setInt(at(first) + HEAD, headOf(owner));
         int cell = first;
         int from = nameFrom(headOf(owner));
         for (int start = NAME; ; start = FURTHER_NAME) {
             int count = fitting(start, owner.length - from);
-            page(cell).put(at(cell) + start, owner, from, count);
+            page(cell).copyIn(at(cell) + start, owner, from, count);
             from += count;
             if (from == owner.length) {
                 return first;
             }
             int further = take();
-            page(cell).putInt(at(cell) + FURTHER, further);
+            page(cell).setInt(at(cell) + FURTHER, further);
             cell = further;
         }
     }
@@ -134,20 +134,19 @@ final class Cells {
         }
     }
 
-    /** Each read of a page is checked, so it reads few and long. */
-    private static boolean matches(ByteBuffer page, int at, byte[] owner, int from, int until) {
+    private static boolean matches(RawMemory page, int at, byte[] owner, int from, int until) {
         int shift = at - from;
         int i = from;
         for (; i + Long.BYTES <= until; i += Long.BYTES) {
-            if (page.getLong(i + shift) != (long) WORD.get(owner, i)) {
+            if (page.get(i + shift) != (long) WORD.get(owner, i)) {
                 return false;
             }
         }
         int last = until - Long.BYTES;
         if (last >= 0 && i < until) {
-            return (page.getLong(last + shift) ^ (long) WORD.get(owner, last)) >>> ((i - last) * Byte.SIZE) == 0;
+            return (page.get(last + shift) ^ (long) WORD.get(owner, last)) >>> ((i - last) * Byte.SIZE) == 0;
         }
-        while (i < until && page.get(i + shift) == owner[i]) {
+        while (i < until && (byte) page.get(i + shift) == owner[i]) {
             i++;
         }
         return i == until;
@@ -165,7 +164,7 @@ final class Cells {
         int cell = first;
         for (int start = NAME; ; start = FURTHER_NAME) {
             int count = fitting(start, owner.length - from);
-            page(cell).get(at(cell) + start, owner, from, count);
+            page(cell).copyOut(at(cell) + start, owner, from, count);
             from += count;
             if (from == owner.length) {
                 return owner;
@@ -184,25 +183,27 @@ final class Cells {
     }
 
     void setExists(int cell, boolean exists) {
-        page(cell).putInt(at(cell) + HEAD, (head(cell) & ~MISSING) | (exists ? 0 : MISSING));
+        page(cell).setInt(at(cell) + HEAD, (head(cell) & ~MISSING) | (exists ? 0 : MISSING));
     }
 
     long amount(int cell) {
-        return page(cell).getLong(at(cell) + AMOUNT);
+        return page(cell).get(at(cell) + AMOUNT);
     }
 
     long held(int cell) {
-        return page(cell).getLong(at(cell) + HELD);
+        return page(cell).get(at(cell) + HELD);
     }
 
     long sequence(int cell) {
-        return page(cell).getLong(at(cell) + SEQUENCE);
+        return page(cell).get(at(cell) + SEQUENCE);
     }
 
     void set(int cell, long amount, long held, long sequence) {
-        ByteBuffer page = page(cell);
+        RawMemory page = page(cell);
         int at = at(cell);
-        page.putLong(at + AMOUNT, amount).putLong(at + HELD, held).putLong(at + SEQUENCE, sequence);
+        page.set(at + AMOUNT, amount);
+        page.set(at + HELD, held);
+        page.set(at + SEQUENCE, sequence);
     }
 
     /** Adds all of an account's cells to a set. */
@@ -230,8 +231,7 @@ final class Cells {
             return free.take();
         }
         if (at(everUsed) == 0) {
-            pages[everUsed >>> pageBits] =
-                    memory.allocate(BYTES << pageBits, BYTES).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+            pages[everUsed >>> pageBits] = new RawMemory(memory, BYTES << pageBits);
         }
         return everUsed++;
     }
@@ -247,14 +247,14 @@ final class Cells {
     }
 
     private int head(int first) {
-        return page(first).getInt(at(first) + HEAD);
+        return (int) page(first).get(at(first) + HEAD);
     }
 
     private int further(int cell) {
-        return page(cell).getInt(at(cell) + FURTHER);
+        return (int) (page(cell).get(at(cell) + BYTES - Long.BYTES) >>> Integer.SIZE);
     }
 
-    private ByteBuffer page(int cell) {
+    private RawMemory page(int cell) {
         return pages[cell >>> pageBits];
     }
 

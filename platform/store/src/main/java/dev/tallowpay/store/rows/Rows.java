@@ -134,7 +134,7 @@ public final class Rows {
         return filter.isSet(hash);
     }
 
-    /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. */
+    /** The same for the first {@code count} hashes, whose misses of the processor's cache overlap. Closing must wait for the caller. */
     public void mayExist(long[] hashes, int count, boolean[] answers) {
         filter.prefetch(hashes, count);
         for (int i = 0; i < count; i++) {

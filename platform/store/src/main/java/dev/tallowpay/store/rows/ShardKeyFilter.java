@@ -1,5 +1,6 @@
 package dev.tallowpay.store.rows;
 
+import dev.tallowpay.store.table.RawMemory;
 import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
@@ -23,6 +24,11 @@ public final class ShardKeyFilter {
     /** All of a key's bits are in one word. */
     private final ByteBuffer words;
 
+    /** The same, for prefetches. */
+    private final RawMemory raw;
+
+    private final long wordCount;
+
     private volatile boolean loaded;
 
     /** Keeps the compiler from dropping a prefetch. */
@@ -30,7 +36,9 @@ public final class ShardKeyFilter {
     private long prefetched;
 
     public ShardKeyFilter(int bytes, Arena memory) {
-        words = memory.allocate(bytes, Long.BYTES).asByteBuffer();
+        raw = new RawMemory(memory, bytes);
+        words = raw.segment().asByteBuffer();
+        wordCount = bytes / Long.BYTES;
     }
 
     /** With a key for each bit, nine new keys in ten pass. */
@@ -63,7 +71,7 @@ public final class ShardKeyFilter {
         return !loaded || (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
     }
 
-    /** Reads the words of these spread hashes, so that their misses of the processor's cache overlap. */
+    /** Reads the words of these spread hashes, so that their misses of the processor's cache overlap. Closing must wait for the caller. */
     public void prefetch(long[] hashes, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
@@ -73,7 +81,7 @@ public final class ShardKeyFilter {
     }
 
     long wordOf(long hash) {
-        return words.getLong(wordAt(hash));
+        return raw.get(wordAt(hash));
     }
 
     /** Call once every key that was stored before this start has been added. */
@@ -82,7 +90,7 @@ public final class ShardKeyFilter {
     }
 
     private int wordAt(long hash) {
-        return (int) (((hash >>> Integer.SIZE) * (words.capacity() / Long.BYTES)) >>> Integer.SIZE) * Long.BYTES;
+        return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE) * Long.BYTES;
     }
 
     private static long bits(long hash) {

@@ -76,6 +76,9 @@ public final class KnownCommands {
     /** From this one on, the pages of history's indexes have columns of bits, and the filters of its keys have files of their own. */
     public static final int INDEX_FORMAT = 9;
 
+    /** From this one on, an entry's checkouts and a parcel's sales are logged as compressed columns. */
+    public static final int PACKED_LOG_FORMAT = 9;
+
     /** From this one on, a command can have a list of numbers. Earlier replicas took it for a field of another type. */
     private static final int PACKED_FORMAT = 8;
 

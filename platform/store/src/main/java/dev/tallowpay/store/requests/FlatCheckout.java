@@ -195,7 +195,7 @@ public final class FlatCheckout {
     /** The earliest that has all its fields. */
     public int format() {
         if (clearsBought()) {
-            return PackedCheckouts.FORMAT;
+            return KnownCommands.PACKED_LOG_FORMAT;
         }
         if (warrant != null) {
             return KnownCommands.WARRANT_FORMAT;

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * lengths, and whatever is in UTF-8.
  */
 public final class PackedCheckouts {
-    /** From this one on, the checkouts of an entry and the sales of a parcel are logged as columns. */
-    public static final int FORMAT = 9;
-
     private static final int OTHER = RecordLayout.ALL_FLAGS + 1;
     private static final int PREAMBLE = OTHER + 1;
     private static final int NO_TEXT = 0;

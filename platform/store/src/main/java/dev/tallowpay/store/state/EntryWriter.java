@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.PackedCheckouts;
 import dev.tallowpay.store.requests.RecordRun;
@@ -13,7 +14,7 @@ public final class EntryWriter {
 
     /** Adds all the commands of one entry of this format, whose deadlines the fence has been told in the same order. */
     public void write(Fence fence, int format, List<byte[]> commands) {
-        if (format >= PackedCheckouts.FORMAT && commands.stream().anyMatch(FlatCheckout::isRecord)) {
+        if (format >= KnownCommands.PACKED_LOG_FORMAT && commands.stream().anyMatch(FlatCheckout::isRecord)) {
             for (byte[] command : commands) {
                 if (!packer.add(command)) {
                     fence.put(UnsafeByteOperations.unsafeWrap(command));

@@ -18,7 +18,6 @@ import dev.tallowpay.store.recent.RecentHistory;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.FlatWarrant;
 import dev.tallowpay.store.requests.InvalidRequest;
-import dev.tallowpay.store.requests.PackedCheckouts;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.Sends;
 import java.util.ArrayList;
@@ -122,7 +121,7 @@ final class LeaderSearch {
             if (parsed.hasDeliver()) {
                 Sends[] parcels = Sends.of(parsed.getDeliver());
                 fetches = looksForRows ? parts.fetches.of(parcels) : fetches;
-                if (fetches.isEmpty() && search.format() >= PackedCheckouts.FORMAT) {
+                if (fetches.isEmpty() && search.format() >= KnownCommands.PACKED_LOG_FORMAT) {
                     return packed(request.toBuilder().setSearchedBefore(search.before()), parcels);
                 }
             } else if (looksForRows) {

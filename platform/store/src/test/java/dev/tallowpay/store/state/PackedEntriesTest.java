@@ -13,9 +13,9 @@ import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.InvalidRequest;
-import dev.tallowpay.store.requests.PackedCheckouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -45,7 +45,7 @@ class PackedEntriesTest {
                     inTime.add(command);
                 }
             }
-            writer.write(fence, PackedCheckouts.FORMAT, commands);
+            writer.write(fence, KnownCommands.PACKED_LOG_FORMAT, commands);
 
             assertThat(Entries.commandsInTime(Fence.open(fence.seal(() -> STAMP_NANOS))))
                     .containsExactlyElementsOf(inTime);
@@ -54,12 +54,12 @@ class PackedEntriesTest {
 
     @Test
     void anEntryOfAnEarlierFormatIsNotPacked() {
-        assertThat(entryOf(PackedCheckouts.FORMAT - 1, 50).getPacked()).isEmpty();
+        assertThat(entryOf(KnownCommands.PACKED_LOG_FORMAT - 1, 50).getPacked()).isEmpty();
     }
 
     @Test
     void columnsThatClaimMoreThanAMessageHoldsAreNotExpanded() {
-        Batch batch = entryOf(PackedCheckouts.FORMAT, 50);
+        Batch batch = entryOf(KnownCommands.PACKED_LOG_FORMAT, 50);
         Batch swollen = batch.toBuilder()
                 .setPacked(
                         ByteString.fromHex("ffffff7f").concat(batch.getPacked().substring(Integer.BYTES)))

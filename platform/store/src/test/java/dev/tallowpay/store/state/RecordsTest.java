@@ -13,7 +13,6 @@ import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.format.KnownCommands;
-import dev.tallowpay.store.requests.PackedCheckouts;
 import dev.tallowpay.store.requests.RequestChecks;
 import dev.tallowpay.store.requests.RequestHeads;
 import java.io.IOException;
@@ -59,7 +58,7 @@ class RecordsTest {
                     Twins group = groups.get(number);
                     int format = step < rises[number]
                             ? RECORD_FORMAT - 1
-                            : step < laterRises[number] ? RECORD_FORMAT : PackedCheckouts.FORMAT;
+                            : step < laterRises[number] ? RECORD_FORMAT : KnownCommands.PACKED_LOG_FORMAT;
                     group.logged().stamp(format);
                     group.sent().stamp(format);
                     List<Answer> answers = commit(group, random.nextInt(200) == 0 ? List.of(seal()) : writes);

@@ -72,7 +72,7 @@ B2 breaks only if every witness of a write goes back to an old copy. S14 is now 
 
 - A base that a wrong leader has uploaded may stay in the archive after that leader is outvoted.
 - With five replicas on three hosts and one host dead, one wrong clock may become the median.
-- A group without a mark seems to skip the wait for the archive at a cold start. A write of a mark that hangs blocks the later ones.
+- A group without a mark seems to skip the wait for the archive at a cold start. A write of a mark that hangs blocks the later ones ([it did](bugs/archive-one-hung-call-ends-the-marks.md)).
 - If the control group's disk goes back across two runs of `replace`, `status` calls the newest data old. Nothing was lost in one run.
 - Two callers that send batches of 60 brought 429s to a healthy cluster, for a tenth of the requests, on busy cores.
 - In simulation, a proxy that resends a dead gateway's requests with fresh deadlines gives about 1.5x, as does a gateway's restart after 72 s.

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,12 +27,15 @@ import org.jspecify.annotations.Nullable;
  * Closing it fails the calls that are under way.
  */
 public final class MountedFolder implements ObjectStore {
+    /** Of a replica, which tries again. One call that hangs would else end its marks, its backup or its archiving for good. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
     private final ObjectStore store;
     private final String sign;
     private final Path signFile;
     private final @Nullable Path memory;
     private final Supplier<Viewpoint> viewpoint;
-    private final AbandonableCalls calls = new AbandonableCalls();
+    private final AbandonableCalls calls;
     private boolean remembered;
 
     private MountedFolder(ArchiveLocation location, long cluster, @Nullable Path memory) {
@@ -45,6 +49,7 @@ public final class MountedFolder implements ObjectStore {
         sign = signOf(cluster);
         signFile = Path.of(location.url(), sign);
         this.memory = memory;
+        calls = new AbandonableCalls(memory == null ? null : PATIENCE);
     }
 
     /** A bucket needs no sign. */
@@ -149,7 +154,7 @@ public final class MountedFolder implements ObjectStore {
 
     @Override
     public boolean putOnce(String name, Upload contents) throws IOException {
-        return calls.run(() -> {
+        return calls.run(contents.bytes(), () -> {
             boolean right = mounted().putOnce(name, contents);
             mounted();
             return right;
@@ -164,7 +169,7 @@ public final class MountedFolder implements ObjectStore {
     /** Callers check what they read, and need history even from a share that takes no sign. */
     @Override
     public byte[] get(String name, long offset, int bytes) throws IOException {
-        return calls.run(() -> {
+        return calls.run(bytes, () -> {
             try {
                 return store.get(name, offset, bytes);
             } catch (NoSuchFileException e) {

@@ -24,7 +24,7 @@ The rule that two failures mean damage can be wrong, as when S3 throttles. So on
 
 A pass reads the chunks since the last base, newest first, their views, and that base. It takes at most 10 objects and 8 MiB a second, and then rests for twice as long and 10 s.
 So it averages at most 3.3 requests a second for a group. A whole day's log takes 72 minutes, and damage waits for at most about 3.6 hours (calculated, not measured).
-Older bases and their logs are not read: that would be seven times the work, and nothing could mend them.
+Older bases and their logs were not read at first, since that is seven times the work and nothing can mend them. [Each pass now takes one of them](bugs/backup-older-objects-rot-unseen.md), which doubles that wait.
 
 ## Mending
 

@@ -10,9 +10,13 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** While its replica leads and there is an archive, ships the log and bases, and reads them back, each on a thread. No request waits for any. */
@@ -43,6 +47,10 @@ public final class ContinuousBackup implements AutoCloseable {
     private final BackupLag lag;
     private final List<Thread> threads;
     private final LeadersLog leadersLog = new LeadersLog();
+    // Only the scrub's thread uses these two. The turn begins anywhere, so that elections starve no base.
+    private final Set<BaseName> olderDamaged = new HashSet<>();
+    private int olderTurn = ThreadLocalRandom.current().nextInt();
+
     private volatile @Nullable Shipping shipping;
     private volatile long restorableThrough;
     private volatile BaseShipper.Due baseDue = BaseShipper.Due.NOW;
@@ -179,6 +187,10 @@ public final class ContinuousBackup implements AutoCloseable {
             BackgroundThreads.confineCaller(Tier.STORE);
             long began = System.nanoTime();
             new BackupScrub(now.objects(), now.log(), length -> pause(now, length), this::note).pass(base.get());
+            if (unmendedDamage().isEmpty()) {
+                new BackupScrub(now.objects(), now.log(), length -> pause(now, length), this::noteOlder)
+                        .passOverOlder(olderTurn++);
+            }
             pause(now, LEAST_REST_AFTER_SCRUB.plusNanos(2 * (System.nanoTime() - began)));
         }
     }
@@ -198,6 +210,17 @@ public final class ContinuousBackup implements AutoCloseable {
         if (damage.filter(known -> known.base().equals(found.base()) && known.fromMs() < found.fromMs())
                 .isEmpty()) {
             damage = Optional.of(found);
+        }
+    }
+
+    private void noteOlder(Damage found) {
+        if (olderDamaged.add(found.base())) {
+            LOG.log(
+                    Level.ERROR,
+                    "The times from {0} to the next base may be lost, since {1}",
+                    Instant.ofEpochMilli(found.fromMs()),
+                    found.finding());
+            damageFoundMs = System.currentTimeMillis();
         }
     }
 

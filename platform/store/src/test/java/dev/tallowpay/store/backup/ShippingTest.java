@@ -1,6 +1,7 @@
 package dev.tallowpay.store.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.archive.ArchiveLocation;
@@ -337,6 +338,58 @@ class ShippingTest {
         assertThat(scrub(objects(0).bases().getLast())).hasSize(3);
 
         assertThat(restore(paid)).isEqualTo(paid);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log, false", "log, true", "pieces, false", "pieces, true", "bases, false"})
+    void theScrubAlsoFindsWhatOnlyEarlierTimesNeed(String folder, boolean missing) throws Exception {
+        shipAll();
+        List<Path> before = filesIn("log");
+        for (int day = 0; day < 2; day++) {
+            pay(0);
+            shipAll();
+            nowMs += 24 * HOUR;
+            shipAll();
+        }
+        List<BaseName> bases = objects(0).bases();
+        List<String> pieces = new ArrayList<>(BaseShipper.piecesOf(objects(0).read(bases.getFirst())));
+        pieces.removeAll(BaseShipper.piecesOf(objects(0).read(bases.get(1))));
+        Path object = switch (folder) {
+            case "log" -> filesIn(folder).get(before.size());
+            case "pieces" -> root.resolve("0000000000000001/0/pieces", pieces.getFirst());
+            default -> filesIn(folder).getFirst();
+        };
+        assertThat(bases).hasSize(3);
+        assertThat(scrubOlder(_ -> {})).isEmpty();
+        Files.writeString(object, "wrong");
+        if (missing) {
+            Files.delete(object);
+        }
+
+        assertThat(scrub(bases.getLast())).isEmpty();
+        assertThat(scrubOlder(_ -> {})).extracting(BackupScrub.Damage::base).containsExactly(bases.getFirst());
+    }
+
+    @Test
+    void whatRetentionDeletesUnderTheScrubIsNoDamage() throws Exception {
+        for (int day = 0; day < 5; day++) {
+            nowMs += 24 * HOUR;
+            pay(0);
+            shipAll();
+        }
+
+        assertThat(scrubOlder(_ -> assertThatCode(() -> new Retention(objects(0), 1).enforce(nowMs))
+                        .doesNotThrowAnyException()))
+                .isEmpty();
+        assertThat(objects(0).bases()).hasSize(2);
+    }
+
+    private List<BackupScrub.Damage> scrubOlder(BackupScrub.Pause pause) throws IOException, InterruptedException {
+        List<BackupScrub.Damage> found = new ArrayList<>();
+        for (int turn = 0; turn < 2; turn++) {
+            new BackupScrub(objects(0), shipper(0), pause, found::add).passOverOlder(turn);
+        }
+        return found;
     }
 
     private List<BackupScrub.Damage> scrub(BaseName base) throws IOException, InterruptedException {

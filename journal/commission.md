@@ -40,7 +40,7 @@ Rounding each refund by itself would return nothing of a fee of 7 in ten refunds
 |---|---|
 | Decline the refund | The merchant's shard would have to ask the operator's, and a shopper's refund would depend on a third party. |
 | The merchant pays it all, and claims the share later | A merchant who has the total less the fee could not refund the total. |
-| **The operator is debited unasked** | Chosen. Operators issue money, so their balances are mostly negative anyway. One at its floor passes it, by no more than the fees that it has had, and can issue nothing until it is back. |
+| **The operator is debited unasked** | Chosen. Operators issue money, so their balances are mostly negative anyway. One at its floor passes it, by no more than the fees that it has had, and can issue nothing until it is back. [From format 9](bugs/pledges-and-fees-miss-the-floor.md) the floor counts fees as spent, so it does not. |
 
 ## After a loss
 

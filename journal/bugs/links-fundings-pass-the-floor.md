@@ -12,6 +12,6 @@ A margin above the floor was rejected, since nothing bounds the fundings under w
 
 **Cost.** One row changes twice for each funding, and a declined one sends a notice. A key that is left in doubt keeps its pledge until it is sent again or closed, and one whose release is lost with a shard's history keeps it for good. Either only makes the floor of 10^15 nearer by that order's total.
 
-**Left.** A refund returns its share of the fee unasked, which can still pass the floor by fees that the operator has had. To decline it would keep a shopper's refund from it.
+**Later.** Format 9 [names each pledge, and counts fees too](pledges-and-fees-miss-the-floor.md).
 
 **Tests.** `CardOrdersTest.aFundingThatIsUnderWayCountsAgainstTheFloorUntilItIsDebitedDeclinedOrClosed`; `ModelTest` has the pledges.

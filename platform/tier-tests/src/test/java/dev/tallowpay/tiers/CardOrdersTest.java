@@ -18,17 +18,22 @@ import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderStatus;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** There are five tickets and five rooms at 500 each, and rooms are held. An order has two, a fee of 100, and 20 s to be funded. */
 class CardOrdersTest extends Shop {
+    private static final long FLOOR = -1_000_000_000_000_000L;
+
     private final String operator = world.subjectOn(0, "operator:o");
     private final String bank = world.subjectOn(0, "operator:bank");
 
@@ -148,12 +153,7 @@ class CardOrdersTest extends Shop {
 
     @Test
     void aFundingThatIsUnderWayCountsAgainstTheFloorUntilItIsDebitedDeclinedOrClosed() {
-        for (int i = 0; i < 1_000; i++) {
-            long amount = Limits.MAX_AMOUNT - (i == 0 ? 1_500 : 0);
-            assertThat(world.ask(Calls.topUp(bank, "issue-" + i, shopper, amount))
-                            .hasToppedUp())
-                    .isTrue();
-        }
+        issueAllBut(1_500, bank);
         String first = order("ticket");
         String second = byCard(Calls.checkout(shopper, "k2", merchant, "room", 2, 1_000));
         settle();
@@ -174,6 +174,82 @@ class CardOrdersTest extends Shop {
         assertThat(world.ask(Calls.topUp(bank, "the-rest", shopper, 500)).hasToppedUp())
                 .isTrue();
         assertThat(decline(Calls.topUp(bank, "beyond", shopper, 1))).isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostReferralThatIsSentAgainKeepsNoPledge(boolean declined, @TempDir Path dir) throws IOException {
+        issueAllBut(2_500, bank);
+        String order = order("ticket");
+        settle();
+        if (declined) {
+            world.ask(Calls.voidHold(merchant, "void", order));
+        }
+        Shard operators = world.shards.getFirst();
+        Shard.Rollback unreferred = operators.copyTo(dir.resolve("copy"));
+        world.ask(Calls.fund(bank, "f", order));
+        settle();
+        unreferred.run();
+        AcceptedLosses.accept(world, operators);
+
+        assertThat(world.ask(Calls.fund(bank, "f", order)).hasFunded()).isEqualTo(!declined);
+        settle();
+
+        assertHasRoomFor(2_500, bank);
+    }
+
+    @Test
+    void aLostDeclineThatIsMadeAgainEndsNoOtherPledge(@TempDir Path dir) throws IOException {
+        issueAllBut(2_500, bank);
+        String voided = order("ticket");
+        String open = byCard(Calls.checkout(shopper, "k2", merchant, "room", 2, 1_000));
+        settle();
+        world.ask(Calls.voidHold(merchant, "void", voided));
+        referOnly("under way", open);
+        Shard merchants = world.shards.get(1);
+        Shard.Rollback undeclined = merchants.copyTo(dir.resolve("copy"));
+        assertThat(decline(Calls.fund(bank, "f", voided))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        settle();
+        undeclined.run();
+        AcceptedLosses.accept(world, merchants);
+        assertThat(AcceptedLosses.reconcile(world, dir)).isEmpty();
+
+        assertThat(decline(Calls.fund(bank, "f", voided))).isEqualTo(Decline.Reason.HOLD_ENDED);
+        settle();
+
+        assertHasRoomFor(1_500, bank);
+    }
+
+    @Test
+    void aReturnedFeeTakesNoOperatorBelowItsFloor() {
+        issueAllBut(7, operator);
+        String order = order("ticket");
+        world.ask(Calls.fund(bank, "f", order));
+        world.time.pass(Duration.ofSeconds(15));
+        assertThat(world.balance(operator)).isEqualTo(FLOOR + 107);
+
+        assertHasRoomFor(7, operator);
+        world.ask(Calls.refund(merchant, "r", order, 1_000));
+        world.time.pass(Duration.ofSeconds(15));
+
+        assertThat(world.balance(operator)).isEqualTo(FLOOR);
+    }
+
+    private void issueAllBut(long room, String issuer) {
+        for (int i = 0; i < -FLOOR / Limits.MAX_AMOUNT; i++) {
+            long amount = Limits.MAX_AMOUNT - (i == 0 ? room : 0);
+            assertThat(world.ask(Calls.topUp(issuer, "issue-" + i, shopper, amount))
+                            .hasToppedUp())
+                    .isTrue();
+        }
+    }
+
+    /** It then has none. */
+    private void assertHasRoomFor(long room, String issuer) {
+        assertThat(decline(Calls.topUp(issuer, "beyond", shopper, room + 1)))
+                .isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
+        assertThat(world.ask(Calls.topUp(issuer, "the-rest", shopper, room)).hasToppedUp())
+                .isTrue();
     }
 
     @Test

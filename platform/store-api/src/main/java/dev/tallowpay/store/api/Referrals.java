@@ -23,6 +23,13 @@ public final class Referrals {
         return key.toBuilder().setText(keyAtMerchant(operator, key.getText())).build();
     }
 
+    /** The name of that key's pledge. It takes the place of an amount, and so has that range. */
+    public static long pledgeOf(Text keyAtMerchant) {
+        return 1
+                + Long.remainderUnsigned(
+                        Names.serial(keyAtMerchant).asReadOnlyByteBuffer().getLong(), StoreLimits.AMOUNT);
+    }
+
     /** Empty for a merchant's own key. */
     public static Optional<Origin> originOf(Text keyAtMerchant) {
         String text = keyAtMerchant.getUtf8();

@@ -66,14 +66,14 @@ public record Notices(
         boolean toOperator = notice.to().role() == Party.OPERATOR_FIELD_NUMBER;
         if (entry == null) {
             if (toOperator) {
-                pledges.add(owner, -notice.release());
+                pledges.end(owner, notice.release());
             } else {
                 stock.release(owner, notice.release());
             }
             return;
         }
-        if (toOperator && entry.kind() == Entry.Kind.FUNDING_VALUE) {
-            pledges.add(owner, entry.change());
+        if (toOperator) {
+            pledges.follow(owner, entry);
         }
         FlatEntry posted = step.format() >= KnownCommands.TRANSIT_FORMAT ? entry.postedAt(step.timeMs(), out) : entry;
         postings.seek(notice.to());
@@ -96,7 +96,7 @@ public record Notices(
         }
     }
 
-    /** For a write that has just been declined. */
+    /** For a write that has just been declined, or whose key was decided before. */
     void endPledgeOf(Write write) {
         if (write.getPledged() != 0) {
             Referrals.originOf(write.getKey().getText())

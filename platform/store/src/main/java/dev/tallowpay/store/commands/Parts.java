@@ -110,7 +110,16 @@ public final class Parts {
         Postings postings = new Postings(accounts, recent, effects, step, load, unfunded, losses);
         fees = new OwedFees(table, record);
         notices = new Notices(
-                holdings, outbox, postings, stock, new Pledges(rows), openHolds, revoked, fees, step, new Scratch());
+                holdings,
+                outbox,
+                postings,
+                stock,
+                new Pledges(rows, step),
+                openHolds,
+                revoked,
+                fees,
+                step,
+                new Scratch());
         fences = new Fences(rows, notices, record);
         bindings = new Bindings(bars, fences, reprieves, warrants, step);
         Payments payments = new Payments(postings, notices, fences, carts);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.OrderTerms;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -18,6 +19,7 @@ import dev.tallowpay.store.api.v4.Refer;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Terms;
+import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.SealedOrder;
@@ -84,13 +86,13 @@ public record Payments(Postings postings, Notices notices, Fences fences, Carts 
     }
 
     /** The merchant's shard will debit the operator unasked, so this is where its floor counts. */
-    Answer refer(Party operator, Refer refer) {
+    Answer refer(Party operator, Text key, Refer refer) {
         Owner funder = Owner.of(operator);
         if (postings.seek(funder) < floorOf(funder) + refer.getAmount()) {
             return Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED);
         }
-        long pledged = postings.step().format() < KnownCommands.PLEDGE_FORMAT ? 0 : refer.getAmount();
-        notices.pledges().add(funder.key(), pledged);
+        long pledged = notices.pledges()
+                .make(funder.key(), Referrals.keyAtMerchant(operator.getOperator(), key), refer.getAmount());
         return Answers.applied(
                 Applied.newBuilder().setReferredTo(refer.getMerchant()).setPledged(pledged));
     }

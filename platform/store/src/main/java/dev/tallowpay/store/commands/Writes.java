@@ -82,6 +82,10 @@ public final class Writes {
             answer = settle(owner, serial, write, firstTime(owner, serial, write, sealed));
         } else {
             answer = Keys.replay(settled, write);
+            if (payments.notices().pledges().areNamed() && !links.lostHistory()) {
+                // The operator's shard may have lost the first word, or the referral, and so have pledged again.
+                payments.notices().endPledgeOf(write);
+            }
         }
         cartBytes += answer.getDecision().getApplied().getCart().getSerializedSize();
         Checkout checkout = write.getCheckout();
@@ -165,7 +169,7 @@ public final class Writes {
             case REFUND -> payments.refund(party, write.getRefund(), order, entry);
             case CAPTURE -> holds.capture(party, write.getCapture(), order, entry);
             case VOID_HOLD -> holds.voidHold(party, write.getVoidHold(), order, entry);
-            case REFER -> payments.refer(party, write.getRefer());
+            case REFER -> payments.refer(party, write.getKey().getText(), write.getRefer());
             case FUND -> holds.fund(party, write.getFund(), order, entry);
             case BOOK_LOSS -> payments.bookLoss(party, write.getBookLoss(), entry);
             case REVOKE ->

@@ -79,6 +79,9 @@ public final class KnownCommands {
     /** From this one on, an entry's checkouts and a parcel's sales are logged as compressed columns. */
     public static final int PACKED_LOG_FORMAT = 9;
 
+    /** From this one on, each pledge has a name, and an operator's fees count against its floor until they are returned. */
+    public static final int NAMED_PLEDGE_FORMAT = 9;
+
     /** From this one on, a command can have a list of numbers. Earlier replicas took it for a field of another type. */
     private static final int PACKED_FORMAT = 8;
 

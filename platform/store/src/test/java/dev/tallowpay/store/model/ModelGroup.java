@@ -163,6 +163,9 @@ public final class ModelGroup {
             Entry entry = notice.getEntry();
             long transitMs = format >= KnownCommands.TRANSIT_FORMAT ? timeMs - entry.getTimeMs() : 0;
             owner.post(entry.toBuilder().setTransitMs(transitMs).build());
+            if (entry.getKind() == Entry.Kind.FEES && format >= KnownCommands.NAMED_PLEDGE_FORMAT) {
+                owner.returnableFees = Math.max(0, owner.returnableFees + entry.getChange());
+            }
             if (entry.getKind() == Entry.Kind.ORDER) {
                 List<Units> sold = stock.sell(owner, entry.getReservation());
                 if (entry.getHoldS() > 0 || entry.getTerms().getCard()) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.model;
 
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.v4.Account;
 import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.Entry;
@@ -12,6 +13,7 @@ import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.ReservationRecord;
 import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.format.KnownCommands;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,6 +55,8 @@ final class OwnerState {
     private BigInteger balance;
     private long held;
     private long lastId;
+    final Map<Long, Long> pledges = new HashMap<>();
+    long returnableFees;
     long pledged;
 
     OwnerState(Party party, long openingCredit) {
@@ -67,11 +71,20 @@ final class OwnerState {
         held += entry.getHeldChange();
         if (party.hasOperator() && entry.getKind() == Entry.Kind.FUNDING) {
             pledged = Math.max(0, pledged + entry.getChange());
+            pledges.remove(Referrals.pledgeOf(entry.getStatus().getKey().getText()));
         }
     }
 
+    /** What its floor counts as spent. */
+    long setAside(int format) {
+        return format < KnownCommands.NAMED_PLEDGE_FORMAT
+                ? pledged
+                : returnableFees
+                        + pledges.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     boolean canPay(long amount, long floor) {
-        return balance.compareTo(BigInteger.valueOf(floor + pledged + amount)) >= 0;
+        return balance.compareTo(BigInteger.valueOf(floor + amount)) >= 0;
     }
 
     /** With as little carried as can be. A store may carry more, so compare the sums. */

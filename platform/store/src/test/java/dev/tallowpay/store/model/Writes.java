@@ -5,6 +5,7 @@ import static dev.tallowpay.store.api.Names.operator;
 import static dev.tallowpay.store.api.Names.serial;
 import static dev.tallowpay.store.api.Names.shopper;
 
+import dev.tallowpay.store.api.Referrals;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Checkout;
@@ -22,6 +23,7 @@ import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Refund;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Terms;
+import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.TopUp;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
@@ -99,7 +101,12 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         return answer.toBuilder().setDecision(decision).build();
     }
 
-    private long pledge(OwnerState operator, long amount) {
+    private long pledge(OwnerState operator, Text key, long amount) {
+        if (group.format() >= KnownCommands.NAMED_PLEDGE_FORMAT && amount > 0) {
+            long name = Referrals.pledgeOf(Referrals.keyAtMerchant(operator.party.getOperator(), key));
+            operator.pledges.put(name, amount);
+            return name;
+        }
         long pledged = group.format() >= KnownCommands.PLEDGE_FORMAT ? amount : 0;
         operator.pledged += pledged;
         return pledged;
@@ -117,10 +124,13 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
             case CAPTURE -> holds.capture(owner, write.getCapture(), entry);
             case VOID_HOLD -> holds.voidHold(owner, write.getVoidHold(), entry);
             case REFER ->
-                owner.canPay(write.getRefer().getAmount(), OPERATOR_FLOOR)
+                owner.canPay(write.getRefer().getAmount(), OPERATOR_FLOOR + owner.setAside(group.format()))
                         ? Answers.applied(Applied.newBuilder()
                                 .setReferredTo(write.getRefer().getMerchant())
-                                .setPledged(pledge(owner, write.getRefer().getAmount())))
+                                .setPledged(pledge(
+                                        owner,
+                                        write.getKey().getText(),
+                                        write.getRefer().getAmount())))
                         : Answers.declined(Decline.Reason.ISSUE_LIMIT_REACHED);
             case FUND -> holds.fund(owner, write.getFund(), entry);
             case BOOK_LOSS -> {
@@ -237,7 +247,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
 
     private Answer pay(OwnerState payer, Party payee, long amount, Entry.Builder entry) {
         boolean issues = payer.party.hasOperator();
-        if (!payer.canPay(amount, issues ? OPERATOR_FLOOR : 0)) {
+        if (!payer.canPay(amount, issues ? OPERATOR_FLOOR + payer.setAside(group.format()) : 0)) {
             return Answers.declined(issues ? Decline.Reason.ISSUE_LIMIT_REACHED : Decline.Reason.INSUFFICIENT_FUNDS);
         }
         group.transfer(payer, entry.setCounterparty(payee).setChange(-amount));

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class PaymentsTest extends Shop {
@@ -219,5 +220,18 @@ class PaymentsTest extends Shop {
             page.getEventsList().forEach(order -> listed.add(OrderIds.of(shopper, order.getEntry())));
         }
         assertThat(listed).isEqualTo(placed);
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aPayoutToAMistypedOperatorIsAccepted() {
+        Response paid = world.ask(Calls.payout(shopper, "typo", "operator:bnak", 100));
+        settle();
+
+        assertThat(paid.hasRejection() || paid.hasDecline())
+                .as("this known issue seems cured")
+                .isFalse();
+        assertThat(world.balance("operator:bnak")).isEqualTo(100);
     }
 }

@@ -16,6 +16,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.Tag;
 
 /** Quotes race price changes. Every price is used once, so a quote shows which change it saw. */
 class StalenessTest {
@@ -108,6 +109,24 @@ class StalenessTest {
             world.ask(change("merchant:m" + i % MERCHANTS, "sku" + i / MERCHANTS));
         }
         return world;
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Example
+    void aPauseThatNoClockHasCountedLeavesAReplacedPriceInUse() throws IOException {
+        try (World world = new World(1, 1, 1, 1)) {
+            Request.Builder quote = Calls.quote("merchant:m", "tea", 1);
+            world.ask(Calls.setPrice("merchant:m", "first", "tea", 100));
+            world.ask(quote);
+            world.ask(Calls.setPrice("merchant:m", "second", "tea", 200));
+
+            // The whole cluster is paused here, for any time. Nothing in it changes, and that is the point.
+
+            assertThat(world.ask(quote).getQuote().getTotal())
+                    .as("this known issue seems cured")
+                    .isEqualTo(100);
+        }
     }
 
     private void trade(World world, int requests) {

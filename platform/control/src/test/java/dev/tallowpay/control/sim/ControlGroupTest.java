@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The control group's own life: how it begins, comes back and is replaced, and what goes on without it. */
@@ -223,6 +224,26 @@ final class ControlGroupTest {
         ClusterState state = sim.finish(sim.admin(Admin::status)).getState();
         assertThat(state.getGroupsList()).isEqualTo(grown.getGroupsList());
         sim.settle();
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aHostFromAHistoryThatWasGivenUpUndoesALaterApply() {
+        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        ClusterState.Builder givenUp = sim.judge.latest().toBuilder();
+        givenUp.setVersion(givenUp.getVersion() + 1_000).getSpecBuilder().setSettings("given up");
+        sim.finish(sim.apply(Topologies.spec("a b c", 1, 3).setSettings("later")));
+        sim.settle();
+
+        sim.machine("c").crash();
+        sim.machine("c").volume.cache("host").install(givenUp.build());
+        sim.machine("c").boot();
+        sim.world.runFor(20 * SECONDS);
+
+        assertThat(sim.judge.latest().getSpec().getSettings())
+                .as("this known issue seems cured")
+                .isEqualTo("given up");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -108,6 +109,21 @@ class MountedFolderTest {
         Files.delete(mount);
         Files.move(share, mount);
         assertThat(store.putOnce("a/b", CONTENTS)).isTrue();
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void theOnlyHostTakesABareMountPointForItsNewArchive() throws IOException {
+        Path bare = Files.createDirectory(dir.resolve("bare"));
+        ObjectStore store = start(bare).store();
+        store.putOnce("a/b", CONTENTS);
+
+        Files.move(bare, dir.resolve("hidden by the share"));
+        Files.createDirectory(bare);
+
+        assertThatThrownBy(() -> store.get("a/b", 0, 1), "this known issue seems cured")
+                .hasMessageContaining("not mounted");
     }
 
     private ObjectStore openOn(String host, Path archive) throws IOException {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,15 @@ class VerdictTest {
                     return dispute.about().isPresent();
                 }))
                 .containsExactly(false, true, true, false);
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void twoReplicasThatAreWrongAlikeOutvoteTheRightOne() {
+        Verdict ofTheRightOne = Verdict.of(0, reports("r w w"), List.of(0, 1, 2));
+
+        assertThat(ofTheRightOne.outvoted()).as("this known issue seems cured").isPresent();
     }
 
     private static String letterOf(Verdict verdict) {

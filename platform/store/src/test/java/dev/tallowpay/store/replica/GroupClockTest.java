@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -163,6 +164,24 @@ class GroupClockTest {
                 .setCommand(Command.newBuilder().setWrite(write))
                 .build()
                 .toByteArray();
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aStepForwardThatMostClocksKeepPassesForTime() {
+        long dayMs = 86_400_000;
+        logAfter(0);
+        own = dayMs;
+        for (int second = 0; second <= 15; second++) {
+            clock.hear(2, clock.ownMillis(), clock.ownPendingMillis());
+            clock.hear(3, passed, 0);
+            logAfter(1_000);
+        }
+
+        assertThat(groupTime)
+                .as("this known issue seems cured: holds of a day have not ended")
+                .isGreaterThan(dayMs);
     }
 
     private long logAfter(long millis) {

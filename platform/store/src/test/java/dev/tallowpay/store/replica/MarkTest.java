@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -221,6 +222,22 @@ class MarkTest {
     private static List<Path> backupIn(Path archive) throws IOException {
         try (Stream<Path> all = Files.walk(archive.resolve("0000000000000001/0"))) {
             return all.map(archive::relativize).sorted().toList();
+        }
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void aLostKeyPaysAgainWhileItsOnlyWitnessIsOutOfReach() throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            Path archive = Files.createDirectory(copies.resolve("archive"));
+            markALaterWriteIn(archive, shard);
+            shard.replicas().forEach(TestReplica::stop);
+            Files.move(archive, copies.resolve("away"));
+
+            goBack(shard);
+
+            assertThat(write(shard, "lost")).as("this known issue seems cured").isEqualTo(Outcome.APPLIED);
         }
     }
 

@@ -17,6 +17,7 @@ import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.cut.Sales;
+import dev.tallowpay.store.api.v4.CloseKey;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.OrderStatus;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -435,6 +437,30 @@ class RecountTest {
                         .hasDeclined())
                 .isTrue();
         assertThat(merchants.balance(MERCHANT)).isEqualTo(balance);
+    }
+
+    /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
+    @Tag("known-issue")
+    @Test
+    void butTheCloseOfSuchAStepsKeySaysThatItWasNotApplied() throws IOException {
+        List.of(shoppers, merchants).forEach(shard -> shard.stamp(KnownCommands.LOSS_FORMAT - 1));
+        setStock(1);
+        hold();
+        Path copy = copy(merchants);
+        Request capture = capture("held");
+        assertThat(merchants.decide(capture)).isEqualTo(Outcome.APPLIED);
+        merchants.settleWith(shoppers);
+        List.of(shoppers, merchants).forEach(shard -> shard.stamp(KnownCommands.LOSS_FORMAT));
+        lose(merchants, copy);
+        recount();
+        reconcile();
+
+        Request close = changed(capture, write -> write.setCloseKey(CloseKey.getDefaultInstance()));
+
+        assertThat(stateOf(order(SHOPPER, "held"), merchants, MERCHANT)).isEqualTo(OrderStatus.State.PAID);
+        assertThat(merchants.ask(close).getDecision().hasDeclined())
+                .as("this known issue seems cured")
+                .isTrue();
     }
 
     @Test

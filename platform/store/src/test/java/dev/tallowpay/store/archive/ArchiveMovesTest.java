@@ -39,7 +39,7 @@ class ArchiveMovesTest {
                     .isZero();
             var read = new FutureTask<>(() -> replica.archive.store().get("hung", 0, 1));
             Thread reader = Thread.ofPlatform().daemon().start(read);
-            eventually(() -> reader.getState() == Thread.State.WAITING);
+            eventually(() -> reader.getState() == Thread.State.TIMED_WAITING);
 
             replica.moveTo("b");
 

@@ -3,9 +3,9 @@ package dev.tallowpay.raft.fence;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.InPlace;
 import dev.tallowpay.raft.wire.Batch;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 
 /**
  * Packs commands into one entry, with their deadlines in log time. The entry is stamped after the last
@@ -16,7 +16,8 @@ import java.util.stream.LongStream;
 public final class Fence {
     private final LogClock clock;
     private final Batch.Builder batch;
-    private final LongStream.Builder deadlinesMicros = LongStream.builder();
+    private long[] deadlinesMicros = new long[16];
+    private int count;
 
     public Fence(LogClock clock) {
         this(clock, Batch.newBuilder());
@@ -35,7 +36,10 @@ public final class Fence {
 
     /** Of the next command, which is put in later. */
     public void expect(long deadlineNanos) {
-        deadlinesMicros.add(clock.microsAt(deadlineNanos));
+        if (count == deadlinesMicros.length) {
+            deadlinesMicros = Arrays.copyOf(deadlinesMicros, 4 * count);
+        }
+        deadlinesMicros[count++] = clock.microsAt(deadlineNanos);
     }
 
     public void put(ByteString command) {
@@ -49,13 +53,13 @@ public final class Fence {
 
     /** Stamps the batch and returns the entry's payload. */
     public ByteString seal(LongSupplier nanos) {
-        long[] deadlines = deadlinesMicros.build().toArray();
+        boolean packed = !batch.getPacked().isEmpty();
         long stamp = clock.microsAt(nanos.getAsLong());
         BitSet late = new BitSet();
-        for (int i = 0; i < deadlines.length; i++) {
-            if (batch.getPacked().isEmpty()) {
-                batch.addDeadlineMicros(deadlines[i]);
-            } else if (stamp >= deadlines[i]) {
+        for (int i = 0; i < count; i++) {
+            if (!packed) {
+                batch.addDeadlineMicros(deadlinesMicros[i]);
+            } else if (stamp >= deadlinesMicros[i]) {
                 late.set(i);
             }
         }

@@ -131,10 +131,13 @@ final class Delivery {
         List<Request> requests = new ArrayList<>(replies.size());
         entries.forEach(committed -> requests.addAll(committed.requests()));
         requests.addAll(ready);
+        // In a loop of its own, so that their misses of the processor's cache overlap.
+        for (Request request : requests) {
+            request.queued(waited);
+        }
         List<Request> unanswered = new ArrayList<>();
         for (int i = 0; i < requests.size(); i++) {
             Request request = requests.get(i);
-            request.queued(waited);
             List<Fetch> fetches = cold.isEmpty() ? null : cold.get(request);
             if (fetches == null) {
                 backlog.reply(request, replies.get(i));

@@ -27,6 +27,8 @@ import java.util.Optional;
 final class Writes {
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 
+    private static final int USUAL_MOST_WRITES = 2048;
+
     /** More would not make a slow disk faster, and would leave more writes unknown when a leader fails. */
     static final int MAX_UNCOMMITTED_ENTRIES = 4;
 
@@ -114,13 +116,16 @@ final class Writes {
         chargePassedOver();
         Batch.Builder batch = wallClock.date(gate.newBatch());
         Fence fence = new Fence(clock, batch);
-        List<Request> requests = new ArrayList<>();
-        List<byte[]> commands = new ArrayList<>();
+        int most = Math.min(waiting.size(), USUAL_MOST_WRITES);
+        List<Request> requests = new ArrayList<>(most);
+        List<byte[]> commands = new ArrayList<>(most);
         boolean clockSettled = wallClock.isSettled();
+        // Reading the clock for each would keep their misses of the processor's cache from overlapping.
+        long now = node.loop().nanos();
+        WorkObserver observer = node.observer();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
             Request write = nextWaiting();
             CallContext context = write.call().context();
-            long now = node.loop().nanos();
             if (write.expiredAt(now)) {
                 backlog.refuse(write, Cause.EXPIRED);
                 continue;
@@ -133,7 +138,7 @@ final class Writes {
                 backlog.reply(write, NOT_NOW);
                 continue;
             }
-            node.observer().started(WorkObserver.Work.LOG_APPEND, context, now);
+            observer.started(WorkObserver.Work.LOG_APPEND, context, now);
             fence.expect(context.deadline().nanos());
             commands.add(write.body());
             requests.add(write);

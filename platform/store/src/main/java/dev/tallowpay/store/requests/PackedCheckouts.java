@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  *            text                                                 noise
  * other      16
  * preamble   17                                                   searched_before opening_credit epoch
- * checkout   flags [warrant] key shopper merchant details         key serial:12 total after_ms
+ * checkout   flags [warrant] key shopper merchant details         key details serial:12 after_ms
  * </pre>
  *
  * A preamble holds for the checkouts that follow it, and {@code after_ms} is counted from that of the last. An other stands
  * for the next of the entry's commands. Of a key's text, fingerprint and request id, the first column has the forms and
- * lengths, and whatever is in UTF-8.
+ * lengths, and whatever is in UTF-8. The {@linkplain PackedDetails details} have the total.
  */
 public final class PackedCheckouts {
     private static final int OTHER = RecordLayout.ALL_FLAGS + 1;
@@ -70,9 +70,8 @@ public final class PackedCheckouts {
         addText(key, Key.REQUEST_ID_FIELD_NUMBER);
         out.text.withLength(RecordLayout.shoppersId(record));
         out.text.withLength(RecordLayout.merchantsId(record));
-        out.text.withLength(RecordLayout.details(record));
+        PackedDetails.write(out, RecordLayout.details(record), RecordLayout.total(record));
         out.noise.put(RecordLayout.serial(record));
-        out.noise.number(RecordLayout.total(record));
         out.noise.signed(RecordLayout.afterMs(record) - afterMs);
         afterMs = RecordLayout.afterMs(record);
     }
@@ -105,6 +104,7 @@ public final class PackedCheckouts {
         List<@Nullable FlatCheckout> checkouts = new ArrayList<>(in.noise().restBytes() / Names.SERIAL_BYTES);
         RecordLayout.Draft draft = new RecordLayout.Draft();
         Scratch keys = new Scratch();
+        PackedDetails details = new PackedDetails();
         while (!in.text().isAtEnd()) {
             int head = (int) in.text().number();
             if (head == OTHER) {
@@ -116,7 +116,7 @@ public final class PackedCheckouts {
             } else {
                 Fields.check((head & ~RecordLayout.ALL_FLAGS) == 0);
                 draft.flags = head;
-                readBody(in, draft, keys);
+                readBody(in, draft, keys, details);
                 checkouts.add(FlatCheckout.of(draft));
             }
         }
@@ -124,16 +124,16 @@ public final class PackedCheckouts {
         return checkouts;
     }
 
-    private static void readBody(ColumnReader in, RecordLayout.Draft draft, Scratch keys) {
+    private static void readBody(ColumnReader in, RecordLayout.Draft draft, Scratch keys, PackedDetails details) {
         if ((draft.flags & RecordLayout.HAS_WARRANT) != 0) {
             draft.warrant = in.text().bytes();
         }
         readKey(in, draft, keys);
         draft.shopper = Parties.ownerOf(Party.SHOPPER_FIELD_NUMBER, in.text().bytes());
         draft.merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text().bytes());
-        draft.details = in.text().bytes();
+        draft.total = details.read(in);
+        draft.details = details.details();
         draft.serial = in.noise().next(Names.SERIAL_BYTES).toByteArray();
-        draft.total = in.noise().number();
         draft.afterMs += in.noise().signed();
     }
 

@@ -17,12 +17,12 @@ import java.util.function.IntConsumer;
  * all                                              count entries'-bytes
  * unpacked   0
  * run        1                                     epoch time_ms
- * sale       2 merchant shopper rest               checksum:4 serial:12 change
- * other sale 3 merchant shopper rest               checksum:4 serial:12 change held_change
+ * sale       2 merchant shopper details            checksum:4 serial:12 details
+ * other sale 3 merchant shopper details            checksum:4 serial:12 details held_change
  * </pre>
  *
- * A run holds for the sales that follow it. An unpacked one stands for the next of the parcel's sends. The rest is the
- * entry's fields after its serial. Those of a plain sale need not be read, as they are only lines and a reference.
+ * A run holds for the sales that follow it. An unpacked one stands for the next of the parcel's sends. The
+ * {@linkplain PackedDetails details} have the change. Those of a plain sale are only lines and a reference.
  */
 final class PackedSales {
     private static final int UNPACKED = 0;
@@ -82,11 +82,12 @@ final class PackedSales {
         out.text.number(plain ? PLAIN_SALE : OTHER_SALE);
         out.text.withLength(merchant.id());
         out.text.withLength(sale.counterparty());
-        out.text.withLength(
-                sale.bytes().skip(sale.serial().offset() - sale.bytes().offset() + Names.SERIAL_BYTES));
         out.noise.fixed(checksum);
         out.noise.put(sale.serial());
-        out.noise.signed(sale.change());
+        PackedDetails.write(
+                out,
+                sale.bytes().skip(sale.serial().offset() - sale.bytes().offset() + Names.SERIAL_BYTES),
+                sale.change());
         if (!plain) {
             out.noise.signed(sale.heldChange());
         }
@@ -100,6 +101,7 @@ final class PackedSales {
         Fields.check(entriesBytes >= 0 && entriesBytes <= Messenger.MAX_BYTES);
         into.expect((int) count);
         byte[] entries = new byte[(int) entriesBytes + Puts.HEAD_BYTES];
+        PackedDetails details = new PackedDetails();
         int at = 0;
         long epoch = 0;
         long timeMs = 0;
@@ -109,7 +111,7 @@ final class PackedSales {
                 Owner merchant =
                         Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text().bytes());
                 int checksum = in.noise().word();
-                FlatEntry sale = readSale(in, kind == PLAIN_SALE, timeMs, entries, at);
+                FlatEntry sale = readSale(in, details, kind == PLAIN_SALE, timeMs, entries, at);
                 at += sale.bytes().length();
                 into.add(FlatNotice.sent(merchant, epoch, sale), checksum);
             } else if (kind == RUN) {
@@ -123,10 +125,11 @@ final class PackedSales {
         in.noise().finish();
     }
 
-    private static FlatEntry readSale(ColumnReader in, boolean plain, long timeMs, byte[] out, int from) {
+    private static FlatEntry readSale(
+            ColumnReader in, PackedDetails details, boolean plain, long timeMs, byte[] out, int from) {
         Span shopper = in.text().bytes();
         Span serial = in.noise().next(Names.SERIAL_BYTES);
-        long change = in.noise().signed();
+        long change = details.read(in);
 
         int at = Puts.signed(out, from, Entry.TIME_MS_FIELD_NUMBER, timeMs);
         at = Puts.begin(out, at, Entry.COUNTERPARTY_FIELD_NUMBER, Puts.headBytes(shopper.length()) + shopper.length());
@@ -136,7 +139,7 @@ final class PackedSales {
         at = Puts.signed(
                 out, at, Entry.HELD_CHANGE_FIELD_NUMBER, plain ? 0 : in.noise().signed());
         at = Puts.span(out, at, Entry.SERIAL_FIELD_NUMBER, serial);
-        Span bytes = new Span(out, from, in.text().bytes().copyTo(out, at) - from);
+        Span bytes = new Span(out, from, details.details().copyTo(out, at) - from);
         return plain
                 ? FlatEntry.plainOrder(
                         bytes,

@@ -14,7 +14,7 @@ public final class EntryWriter {
 
     /** Adds all the commands of one entry of this format, whose deadlines the fence has been told in the same order. */
     public void write(Fence fence, int format, List<byte[]> commands) {
-        if (format >= KnownCommands.PACKED_LOG_FORMAT && commands.stream().anyMatch(FlatCheckout::isRecord)) {
+        if (format >= KnownCommands.PACKED_LOG_FORMAT && recordsAmong(commands) > 0) {
             for (byte[] command : commands) {
                 if (!packer.add(command)) {
                     fence.put(UnsafeByteOperations.unsafeWrap(command));
@@ -25,5 +25,14 @@ public final class EntryWriter {
             RecordRun run = new RecordRun();
             commands.forEach(command -> fence.put(run.shorten(command)));
         }
+    }
+
+    /** Counting all brings them into the processor's cache together. */
+    private static int recordsAmong(List<byte[]> commands) {
+        int records = 0;
+        for (byte[] command : commands) {
+            records += FlatCheckout.isRecord(command) ? 1 : 0;
+        }
+        return records;
     }
 }

@@ -54,7 +54,7 @@ class CheckoutCostTest {
         }
         assertThat(searching / CHECKOUTS).as("bytes allocated to search").isLessThan(2_700);
         assertThat(applying / CHECKOUTS).as("bytes allocated to apply").isLessThan(2_200);
-        assertThat(logged / CHECKOUTS).as("bytes of entries").isLessThan(140);
+        assertThat(logged / CHECKOUTS).as("bytes of entries").isLessThan(130);
         assertThat(sent / CHECKOUTS).as("bytes of parcels").isLessThan(92);
         assertThat(bytesIn(folder) / CHECKOUTS).as("bytes on disk").isLessThan(305);
     }

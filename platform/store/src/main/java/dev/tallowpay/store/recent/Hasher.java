@@ -23,23 +23,25 @@ record Hasher(long seed) {
         return fold(fold(number ^ seed, before ^ (seed * ODD)), ODD);
     }
 
+    /** Each step takes two words. The last two end with the name, and may overlap the others. */
     private long of(long before, byte[] bytes, int offset, int length) {
-        long other = seed * ODD;
-        long state = fold(seed + before, other + length);
+        long state = before ^ (seed * ODD);
+        int end = offset + length;
         int at = offset;
-        int end = at + length;
-        for (; at + Long.BYTES < end; at += Long.BYTES) {
-            state = fold((long) WORD.get(bytes, at) ^ seed, state ^ other);
+        for (; end - at > 2 * Long.BYTES; at += 2 * Long.BYTES) {
+            state = fold((long) WORD.get(bytes, at) ^ seed, (long) WORD.get(bytes, at + Long.BYTES) ^ state);
         }
-        long rest = 0;
+        long first = 0;
+        long last = 0;
         if (length >= Long.BYTES) {
-            rest = (long) WORD.get(bytes, end - Long.BYTES);
+            first = (long) WORD.get(bytes, Math.min(at, end - Long.BYTES));
+            last = (long) WORD.get(bytes, end - Long.BYTES);
         } else {
             for (; at < end; at++) {
-                rest = (rest << Byte.SIZE) | (bytes[at] & 0xFF);
+                first = (first << Byte.SIZE) | (bytes[at] & 0xFF);
             }
         }
-        return fold(fold(rest ^ seed, state ^ other), ODD);
+        return fold(fold(first ^ seed, last ^ state) + length, ODD);
     }
 
     private static long fold(long left, long right) {

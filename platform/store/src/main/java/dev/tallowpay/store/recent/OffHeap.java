@@ -1,5 +1,6 @@
 package dev.tallowpay.store.recent;
 
+import dev.tallowpay.store.table.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -27,6 +28,6 @@ final class OffHeap {
     }
 
     private static ByteBuffer zeros(Arena memory, ValueLayout element, int count) {
-        return memory.allocate(element, count).asByteBuffer().order(ByteOrder.nativeOrder());
+        return HugePages.allocate(memory, element.byteSize() * count).asByteBuffer().order(ByteOrder.nativeOrder());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.rows;
 
+import dev.tallowpay.store.table.HugePages;
 import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -33,7 +34,6 @@ final class RowCache implements Cache {
     /** The index is one buffer, and is all made at the start. */
     private static final long MOST_CELLS = 1 << 25;
 
-    private static final int LINE_BYTES = 64;
     private static final int TAG_BITS = 16;
 
     /** Cells are multiples of this, and so are segments. */
@@ -74,7 +74,7 @@ final class RowCache implements Cache {
         segmentBytes = budgetBytes < 16L * LARGE_SEGMENT_BYTES ? SMALL_SEGMENT_BYTES : LARGE_SEGMENT_BYTES;
         segments = new ByteBuffer[(int) Math.max(1, Math.min(budgetBytes, MOST_CELLS * grain) / segmentBytes)];
         ringBytes = (long) segments.length * segmentBytes;
-        index = memory.allocate(mostCells() * 3L / 2 * Long.BYTES, LINE_BYTES)
+        index = HugePages.allocate(memory, mostCells() * 3L / 2 * Long.BYTES)
                 .asByteBuffer()
                 .order(ByteOrder.nativeOrder())
                 .asLongBuffer();
@@ -250,7 +250,7 @@ final class RowCache implements Cache {
         nextAddress += cellBytes;
         if (segments[segmentNumber(address)] == null) {
             segments[segmentNumber(address)] =
-                    memory.allocate(segmentBytes, LINE_BYTES).asByteBuffer();
+                    HugePages.allocate(memory, segmentBytes).asByteBuffer();
         }
         segment(address)
                 .putShort(offset(address), (short) cellBytes)

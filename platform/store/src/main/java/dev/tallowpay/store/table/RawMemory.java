@@ -18,7 +18,6 @@ import java.util.Objects;
 public final class RawMemory {
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final int LINE_BYTES = 64;
 
     private final MemorySegment segment;
     private final ByteBuffer buffer;
@@ -30,7 +29,7 @@ public final class RawMemory {
     /** It begins at a line of the processor's cache. */
     public RawMemory(Arena arena, int bytes) {
         int[] bound = {Math.max(0, bytes - Long.BYTES + 1)};
-        segment = arena.allocate(bytes, LINE_BYTES).reinterpret(arena, _ -> bound[0] = 0);
+        segment = HugePages.allocate(arena, bytes).reinterpret(arena, _ -> bound[0] = 0);
         buffer = segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         address = segment.address();
         places = bound;

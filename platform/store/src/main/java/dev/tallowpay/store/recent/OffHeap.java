@@ -28,6 +28,8 @@ final class OffHeap {
     }
 
     private static ByteBuffer zeros(Arena memory, ValueLayout element, int count) {
-        return HugePages.allocate(memory, element.byteSize() * count).asByteBuffer().order(ByteOrder.nativeOrder());
+        return HugePages.allocate(memory, element.byteSize() * count)
+                .asByteBuffer()
+                .order(ByteOrder.nativeOrder());
     }
 }

@@ -39,7 +39,8 @@ public final class HugePages {
         }
         long pagesBytes = Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
         long mappedBytes = pagesBytes + PAGE_BYTES;
-        var start = (MemorySegment) call(MMAP, MemorySegment.NULL, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+        var start = (MemorySegment)
+                call(MMAP, MemorySegment.NULL, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
         if (start.address() == MAP_FAILED) {
             throw new OutOfMemoryError("cannot map " + mappedBytes + " bytes");
         }

@@ -2,6 +2,7 @@ package dev.tallowpay.store.state.bench;
 
 import static dev.tallowpay.store.state.Build.ownersOn;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
@@ -25,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** How long a new process takes to apply the log again after a crash, for one shard of three. See bench/state. */
+/** How long a new process takes to open its state and apply the log again after a crash, for one shard of three. See bench/state. */
 public final class Replay {
     private static final int SHARDS = 3;
     private static final int ENTRY = 600;
@@ -53,10 +54,15 @@ public final class Replay {
                 DataOutputStream log =
                         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(folder.resolve("log"))))) {
             state.enterFormat(KnownCommands.NEWEST_FORMAT);
-            for (int checkouts = 0; checkouts < 4 * shoppers; checkouts += ENTRY) {
+            for (int checkouts = 0; checkouts < 6 * shoppers; checkouts += ENTRY) {
                 serve(state, traffic, new DataOutputStream(OutputStream.nullOutputStream()));
             }
-            state.checkpoint(Files.createDirectory(folder.resolve("crashed")).resolve("db"));
+            // A checkpoint would have no pages of accounts to load.
+            long applied = state.appliedIndex();
+            state.abandon();
+            Folders.copy(folder.resolve("live"), folder.resolve("crashed"));
+            state.reopen();
+            traffic.takeBack((applied - state.appliedIndex()) * (ENTRY / SHARDS));
             long checkouts = 0;
             for (; log.size() < (STEPS + 1) * STEP_BYTES; checkouts += ENTRY) {
                 serve(state, traffic, log);
@@ -89,10 +95,11 @@ public final class Replay {
     }
 
     private static void replay(Path folder) throws IOException {
+        long start = System.nanoTime();
         try (StateMachine state = open(folder.resolve("crashed"));
                 DataInputStream log =
                         new DataInputStream(new BufferedInputStream(Files.newInputStream(folder.resolve("log"))))) {
-            long start = System.nanoTime();
+            System.out.printf("  open after %5d ms%n", (System.nanoTime() - start) / 1_000_000);
             long bytes = 0;
             for (int step = 1; step <= STEPS; step++) {
                 while (bytes < (long) step * STEP_BYTES) {

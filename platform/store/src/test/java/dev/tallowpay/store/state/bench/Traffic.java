@@ -25,6 +25,7 @@ import dev.tallowpay.store.api.v4.Terms;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.requests.RequestChecks;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -138,6 +139,11 @@ final class Traffic {
         }
         delivered[source] += sends;
         return deliver(parcel.build());
+    }
+
+    /** The shard has lost so many of each other's last sales, which come again. */
+    void takeBack(long sends) {
+        Arrays.setAll(delivered, source -> delivered[source] - sends);
     }
 
     private Request write(Write.Builder write) {

@@ -20,9 +20,9 @@ final class CatchUp {
 
     static final long REST_NANOS = Duration.ofSeconds(12).toNanos();
     /** A group with a light load needs no more, so its followers never rest. */
-    private static final long RESTING_BYTES_PER_SECOND = 128 << 10;
+    private static final long RESTING_BYTES_PER_SECOND = 56 << 10;
     /** Nor do those of a group that has logged less than this, such as a new one. */
-    private static final long BUSY_LOG_BYTES = 32 << 20;
+    private static final long BUSY_LOG_BYTES = 14 << 20;
     /** A group that is no further ahead of this replica's log has not served without it. */
     private static final int ENTRIES_IN_FLIGHT = 32;
 

@@ -2,12 +2,11 @@ package dev.tallowpay.store.requests;
 
 import static dev.tallowpay.rpc.wire.Puts.INT;
 
-import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.wire.Span;
 
 /** What a {@link ColumnWriter} has written. */
 record ColumnReader(Fields text, Fields noise) {
-    /** Throws {@link InvalidRequest} if they are malformed. No text is longer than the message that it came in. */
+    /** Throws {@link InvalidRequest} if they are malformed. */
     static ColumnReader of(Span columns) {
         Fields.check(columns.length() >= ColumnWriter.HEAD_BYTES);
         int textBytes = (int) INT.get(columns.array(), columns.offset());
@@ -16,7 +15,7 @@ record ColumnReader(Fields text, Fields noise) {
         Fields.check(storedBytes >= 0
                 && storedBytes <= body.length()
                 && storedBytes <= textBytes
-                && textBytes <= Messenger.MAX_BYTES);
+                && textBytes <= (long) storedBytes * ColumnWriter.MOST_EXPANSION);
         Span stored = body.first(storedBytes);
         return new ColumnReader(
                 new Fields(storedBytes == textBytes ? stored : Compression.expand(stored, textBytes)),

@@ -20,6 +20,12 @@ import java.util.Arrays;
 final class ColumnWriter {
     static final int HEAD_BYTES = 2 * Integer.BYTES;
 
+    /**
+     * A text that would shrink more is stored as it is. The bounds on jobs, on messages and on what a restore replays count the
+     * log's bytes, so no caller may make those stand for any amount of work. An ordinary text shrinks to a third.
+     */
+    static final int MOST_EXPANSION = 8;
+
     /** A frame and its tables would take most of what less text saves. */
     private static final int LEAST_COMPRESSED_BYTES = 400;
 
@@ -41,7 +47,7 @@ final class ColumnWriter {
         byte[] out = new byte[textAt + room + rest.length() + margin];
         int stored =
                 plain.length() < LEAST_COMPRESSED_BYTES ? plain.length() : Compression.compress(plain, out, textAt);
-        if (stored >= plain.length()) {
+        if (stored >= plain.length() || (long) stored * MOST_EXPANSION < plain.length()) {
             stored = plain.copyTo(out, textAt) - textAt;
         }
         INT.set(out, margin, plain.length());

@@ -50,8 +50,8 @@ class CatchUpTest {
         catchUp.update(false, 1_000, 100, SECOND);
         catchUp.update(false, 5_000, 110, 10 * SECOND);
 
-        assertThat(catchUp.rests(1 << 20, 10 * SECOND)).isFalse();
-        assertThat(catchUp.rests(2 << 20, 10 * SECOND)).isTrue();
+        assertThat(catchUp.rests(512 << 10, 10 * SECOND)).isFalse();
+        assertThat(catchUp.rests(1 << 20, 10 * SECOND)).isTrue();
         assertThat(catchUp.rests(2 << 20, 12 * SECOND)).isFalse();
     }
 

@@ -9,21 +9,29 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Notice;
+import dev.tallowpay.store.api.v4.OrderLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SendsTest {
     private final Random random = new Random(1);
+    private int longestReference = 65_600;
 
-    @Test
-    void packingKeepsEveryNoticeAndItsChecksum() {
-        Parcel sent = parcelOf(1_200);
+    /** The longer references repeat so much that the text is stored as it is. */
+    @ParameterizedTest
+    @ValueSource(ints = {201, 65_600})
+    void packingKeepsEveryNoticeAndItsChecksum(int referenceBytes) {
+        longestReference = referenceBytes;
+        Parcel sent = parcelOf(900);
         Parcel packed = Sends.of(sent).packed();
 
-        assertThat(packed.getSendsCount()).as("left as they came").isBetween(200, 600);
+        assertThat(packed.getSendsCount()).as("left as they came").isBetween(150, 450);
         assertThat(describe(Sends.of(packed))).isEqualTo(describe(Sends.of(sent)));
     }
 
@@ -87,13 +95,26 @@ class SendsTest {
                 .setChange(seldom() ? 1L << random.nextInt(30, 33) : random.nextInt(-1, 300))
                 .setHeldChange(seldom() ? 1 : 0)
                 .setSerial(seldom() ? ByteString.EMPTY : Names.serial(Names.text(name(9))))
-                .setReference("r".repeat(seldom() ? random.nextInt(65_400, 65_600) : 1))
+                .addAllLines(Stream.generate(this::line)
+                        .limit(seldom() ? 100 : random.nextInt(3))
+                        .toList())
+                .setReference("r".repeat(seldom() ? random.nextInt(longestReference - 200, longestReference) : 1))
                 .setHoldS(seldom() ? 1 : 0)
                 .setReservation(seldom() ? 1 : 0);
     }
 
+    private OrderLine line() {
+        return OrderLine.newBuilder()
+                .setSku(seldom() ? "" : name(140))
+                .setQuantity(random.nextInt(200))
+                .setPrice(seldom() ? 0 : random.nextLong(1L << random.nextInt(1, 30)))
+                .build();
+    }
+
     private String name(int longest) {
-        return "n".repeat(seldom() ? longest - random.nextInt(9) : random.nextInt(1, longest));
+        return random.ints(seldom() ? longest - random.nextInt(9) : random.nextInt(1, longest), 'a', 'z')
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
     }
 
     private boolean seldom() {

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.InvalidRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -58,7 +60,7 @@ class PackedEntriesTest {
     }
 
     @Test
-    void columnsThatClaimMoreThanAMessageHoldsAreNotExpanded() {
+    void columnsThatClaimToExpandWithoutBoundAreNotExpanded() {
         Batch batch = entryOf(KnownCommands.PACKED_LOG_FORMAT, 50);
         Batch swollen = batch.toBuilder()
                 .setPacked(
@@ -68,9 +70,23 @@ class PackedEntriesTest {
         assertThatThrownBy(() -> Entries.commandsInTime(swollen)).isInstanceOf(InvalidRequest.class);
     }
 
+    @Test
+    void anEntryOfOneLongCheckoutOverAndOverIsNotFarShorterThanItsRecords() {
+        Request sent = Build.transfer("shopper:" + "s".repeat(240), "?".repeat(2_000), "merchant:m", 7);
+        byte[] record = requireNonNull(FlatCheckout.ofRequest(sent.toByteArray(), 0, new FieldWriter()))
+                .record();
+
+        assertThat(entryOf(KnownCommands.PACKED_LOG_FORMAT, Collections.nCopies(100, record))
+                        .getSerializedSize())
+                .isGreaterThan(100 * record.length / 10);
+    }
+
     private Batch entryOf(int format, int count) {
+        return entryOf(format, Stream.generate(this::command).limit(count).toList());
+    }
+
+    private Batch entryOf(int format, List<byte[]> commands) {
         Fence fence = newFence();
-        List<byte[]> commands = Stream.generate(this::command).limit(count).toList();
         commands.forEach(_ -> fence.expect(Long.MAX_VALUE));
         writer.write(fence, format, commands);
         return Fence.open(fence.seal(() -> STAMP_NANOS));
@@ -123,7 +139,9 @@ class PackedEntriesTest {
     }
 
     private String name(int longest) {
-        return "?".repeat(seldom() ? longest : random.nextInt(1, Math.min(longest, 140)));
+        return random.ints(seldom() ? longest : random.nextInt(1, Math.min(longest, 140)), '!', '0')
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
     }
 
     private boolean seldom() {

@@ -31,11 +31,13 @@ final class Catalog {
     private final Gauge held;
     private final Gauge ageSeconds;
     private final Loop loop;
+    private final LookupBatch batch;
     private boolean polling;
 
     Catalog(Node node, Routing routing, PricingSettings settings) {
         this.routing = routing;
         loop = node.loop();
+        batch = new LookupBatch(loop, wanted -> lookUp(wanted, 0));
         held = Gauge.builder()
                 .name("tallowpay_catalog_prices")
                 .help("Prices in this node's copy of the catalog")
@@ -89,14 +91,20 @@ final class Catalog {
      */
     void lookUp(BasketView basket, Consumer<Lookup> done) {
         startPolling();
-        lookUp(basket, slotOf(basket), 0, done);
+        int slot = slotOf(basket);
+        OfferTable offers =
+                requireNonNull(shelves.get(routing.shardOfSlot(slot))).copy().offers();
+        batch.add(new LookupBatch.Wanted(basket, slot, offers.prices(), offers.digestsOf(basket), done));
     }
 
-    private void lookUp(BasketView basket, int slot, int waits, Consumer<Lookup> done) {
+    private void lookUp(LookupBatch.Wanted wanted, int waits) {
+        BasketView basket = wanted.basket();
+        int slot = wanted.slot();
+        Consumer<Lookup> done = wanted.done();
         int shard = routing.shardOfSlot(slot);
         Shelf shelf = requireNonNull(shelves.get(shard));
         shelf.feed().wanted();
-        Lookup.Prices copied = shelf.copy().find(basket, slot);
+        Lookup.Prices copied = shelf.copy().find(basket, wanted.digests(), slot);
         if (copied != null && (shelf.copy().current() || shelf.feed().struggling())) {
             done.accept(copied);
             return;
@@ -112,7 +120,7 @@ final class Catalog {
                                     : null;
                             done.accept(fallback != null ? fallback : lookup);
                         },
-                        () -> lookElsewhere(slot, shard, waits, more -> lookUp(basket, slot, more, done), done));
+                        () -> lookElsewhere(slot, shard, waits, more -> lookUp(wanted, more), done));
     }
 
     /** The copy has been found to be behind. Its next checkouts would be turned back too. */

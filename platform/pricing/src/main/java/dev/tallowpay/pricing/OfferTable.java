@@ -39,17 +39,23 @@ final class OfferTable {
         mostWithTerms = Math.max(Limits.MAX_LINES, maxBytes / BYTES_PER_OFFER_BESIDE);
     }
 
-    /** Null if any is missing. */
-    Lookup.@Nullable Prices find(BasketView basket, long asOf, long copiedMs) {
-        Span[] names = new Span[basket.lines().size()];
-        for (int i = 0; i < names.length; i++) {
-            names[i] = basket.product(i);
+    /** For each line. */
+    SipHash.Digest[] digestsOf(BasketView basket) {
+        var digests = new SipHash.Digest[basket.lines().size()];
+        for (int i = 0; i < digests.length; i++) {
+            digests[i] = prices.digestOf(basket.product(i));
         }
-        long[] each = prices.getAll(names);
+        return digests;
+    }
+
+    /** Null if any is missing. */
+    Lookup.@Nullable Prices find(BasketView basket, SipHash.Digest[] digests, long asOf, long copiedMs) {
+        long[] each = new long[digests.length];
         Terms terms = Terms.NONE;
         for (int i = 0; i < each.length; i++) {
+            each[i] = prices.get(digests[i]);
             if (each[i] == NO_PLAIN_PRICE) {
-                Offer offer = withTerms.getOrDefault(names[i].text(), Offer.getDefaultInstance());
+                Offer offer = withTerms.getOrDefault(basket.product(i).text(), Offer.getDefaultInstance());
                 each[i] = offer.getPrice();
                 terms = terms.with(offer);
             }

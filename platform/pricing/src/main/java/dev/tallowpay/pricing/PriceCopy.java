@@ -60,10 +60,19 @@ final class PriceCopy {
 
     /** Null if any is missing, or the copy is too old to use. */
     Lookup.@Nullable Prices find(BasketView basket, int slot) {
+        return find(basket, offers.digestsOf(basket), slot);
+    }
+
+    OfferTable offers() {
+        return offers;
+    }
+
+    /** The same, with the basket's {@linkplain OfferTable#digestsOf digests}. */
+    Lookup.@Nullable Prices find(BasketView basket, SipHash.Digest[] digests, int slot) {
         if (!coverage.includes(slot) || Lookup.Prices.tooOld(asOf, loop)) {
             return null;
         }
-        return offers.find(basket, asOf, Math.max(1, confirmedMs));
+        return offers.find(basket, digests, asOf, Math.max(1, confirmedMs));
     }
 
     /** False until the first read: there is nothing to keep up to date. */

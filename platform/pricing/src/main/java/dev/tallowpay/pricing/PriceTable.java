@@ -44,6 +44,9 @@ final class PriceTable {
     private int size;
     private int evictions;
 
+    @SuppressWarnings("UnusedVariable") // Without it the compiler would leave the reads out.
+    private long fetched;
+
     PriceTable(long maxBytes, byte[] salt) {
         limitTo(maxBytes);
         hash = new SipHash(salt);
@@ -67,24 +70,24 @@ final class PriceTable {
     }
 
     long get(Span name) {
-        return getAll(name)[0];
+        return get(digestOf(name));
     }
 
-    /** Each look-up misses the cache. With all names hashed first, the processor waits for them together. */
-    long[] getAll(Span... names) {
-        var digests = new SipHash.Digest[names.length];
-        for (int i = 0; i < names.length; i++) {
-            digests[i] = hash.of(names[i]);
+    /** It is the same in all tables that have one salt. */
+    SipHash.Digest digestOf(Span name) {
+        return hash.of(name);
+    }
+
+    long get(SipHash.Digest name) {
+        int at = find(name.first(), name.second());
+        return at < 0 ? ABSENT : words[at + 1] & PRICE_MASK;
+    }
+
+    /** Each look-up misses the cache. With nothing else in between, the processor waits for many together. */
+    void fetch(SipHash.Digest[] names) {
+        for (SipHash.Digest name : names) {
+            fetched += words[home(name.first())];
         }
-        long[] prices = new long[names.length];
-        for (int i = 0; i < names.length; i++) {
-            prices[i] = words[home(digests[i].first()) + 1];
-        }
-        for (int i = 0; i < names.length; i++) {
-            int at = prices[i] == 0 ? -1 : find(digests[i].first(), digests[i].second());
-            prices[i] = at < 0 ? ABSENT : words[at + 1] & PRICE_MASK;
-        }
-        return prices;
     }
 
     /** @param admit whether to add the product if it is not held; one that is held is always updated */

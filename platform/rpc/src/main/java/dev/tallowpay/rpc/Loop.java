@@ -21,7 +21,10 @@ public interface Loop extends Clock, Executor {
         return this;
     }
 
-    /** {@link #nanos}, from which {@link #roughClock} then goes on. Only for the loop's own thread. */
+    /**
+     * The time to check a deadline against: at most a few calls and under a millisecond behind {@link #nanos}, after any pause
+     * too. {@link #roughClock} goes on from it. Only for the loop's own thread.
+     */
     default long renewClock() {
         return nanos();
     }

@@ -10,6 +10,7 @@ final class RoughClock implements Clock {
     private final Clock exact;
     private long reading;
     private int usesLeft;
+    private long lastWallMillis;
 
     RoughClock(Clock exact) {
         this.exact = exact;
@@ -23,6 +24,18 @@ final class RoughClock implements Clock {
         }
         usesLeft--;
         return reading;
+    }
+
+    /**
+     * Gives no time from before the wall clock's last tick. A pause or a suspension of a millisecond shows on that clock, so one
+     * reading of it does for the two that the exact clock takes.
+     */
+    long nanosWithin(long wallMillis) {
+        if (wallMillis != lastWallMillis) {
+            lastWallMillis = wallMillis;
+            expire();
+        }
+        return nanos();
     }
 
     /** No later use gets a time from before now. */

@@ -125,8 +125,7 @@ final class TurnLoop implements Loop {
 
     @Override
     public long renewClock() {
-        roughClock.expire();
-        return roughClock.nanos();
+        return roughClock.nanosWithin(System.currentTimeMillis());
     }
 
     @Override

@@ -21,6 +21,17 @@ class RoughClockTest {
     }
 
     @Test
+    void aPauseThatTheWallClockShowsLeavesNoUseWithTheOldTime() {
+        assertThat(clock.nanosWithin(100)).isEqualTo(5);
+        now = 9;
+        assertThat(clock.nanosWithin(100)).isEqualTo(5);
+
+        assertThat(clock.nanosWithin(101)).isEqualTo(9);
+        now = 12;
+        assertThat(clock.nanosWithin(50)).isEqualTo(12);
+    }
+
+    @Test
     void anExpiredReadingIsNotUsedAgain() {
         assertThat(clock.nanos()).isEqualTo(5);
         now = 9;

@@ -21,7 +21,7 @@ final class JsonReader {
         private final int required;
         private int seen;
         private String name = "";
-        private int index;
+        private int index = -1;
         private @Nullable String replacement;
 
         private Members(String what, Names names, int required) {
@@ -41,10 +41,23 @@ final class JsonReader {
         }
 
         private boolean step() throws MalformedJson, BadRequest {
-            if (!cursor.nextMember()) {
+            // Most callers keep to the order of the manual.
+            if (index + 1 < names.size() && cursor.takeName(names, index + 1)) {
+                name = names.get(++index);
+            } else if (cursor.nextMember()) {
+                readName();
+            } else {
                 checkRequired();
                 return false;
             }
+            if ((seen & (1 << index)) != 0) {
+                throw Problem.INVALID_FIELD.because(name + " is given more than once");
+            }
+            seen |= 1 << index;
+            return true;
+        }
+
+        private void readName() throws MalformedJson, BadRequest {
             name = cursor.name(names);
             index = names.indexOf(name);
             if (index < 0) {
@@ -54,11 +67,6 @@ final class JsonReader {
                                 ? what + " takes no " + echo
                                 : what + " takes only " + names + ", not " + echo);
             }
-            if ((seen & (1 << index)) != 0) {
-                throw Problem.INVALID_FIELD.because(name + " is given more than once");
-            }
-            seen |= 1 << index;
-            return true;
         }
 
         private void checkRequired() throws BadRequest {

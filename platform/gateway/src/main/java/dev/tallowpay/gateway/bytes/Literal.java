@@ -4,14 +4,16 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
 
-/** A name that every request is searched for. Up to 16 bytes are compared as two words, several times as fast as by a loop. */
+/** A name that every request is searched for. Up to 24 bytes are compared as three words, several times as fast as by a loop. */
 public final class Literal {
     private final byte[] bytes;
     private final int length;
     private final long firstWord;
     private final long firstMask;
 
-    /** It may overlap the first. */
+    private final long middleWord;
+
+    /** It may overlap the others. */
     private final long lastWord;
 
     public Literal(CharSequence ascii) {
@@ -19,6 +21,7 @@ public final class Literal {
         length = bytes.length;
         firstWord = Words.at(Arrays.copyOf(bytes, Long.BYTES), 0);
         firstMask = length < Long.BYTES ? (1L << (Byte.SIZE * length)) - 1 : -1;
+        middleWord = length > 2 * Long.BYTES ? Words.at(bytes, Long.BYTES) : 0;
         lastWord = length > Long.BYTES ? Words.at(bytes, length - Long.BYTES) : 0;
     }
 
@@ -34,8 +37,11 @@ public final class Literal {
         if ((Words.at(text, index) & firstMask) != firstWord) {
             return false;
         }
-        if (length > 2 * Long.BYTES) {
+        if (length > 3 * Long.BYTES) {
             return isWhollyAt(text, index);
+        }
+        if (length > 2 * Long.BYTES && Words.at(text, index + Long.BYTES) != middleWord) {
+            return false;
         }
         return length <= Long.BYTES || Words.at(text, index + length - Long.BYTES) == lastWord;
     }

@@ -82,25 +82,33 @@ public final class JsonCursor {
         return true;
     }
 
-    /** Reads a member's name. One of {@code known} is returned itself, and costs nothing. */
+    /** Reads a member's name. One of {@code known} costs nothing, unless it has an escape or a space before its colon. */
     public String name(Names known) throws MalformedJson {
         if (skipSpace() != '"') {
             throw malformed();
         }
-        String name = knownName(known);
+        for (int i = 0; i < known.size(); i++) {
+            Literal spelled = known.spelled(i);
+            if (spelled.isAt(text, at)) {
+                at += spelled.length();
+                return known.get(i);
+            }
+        }
+        String name = string();
         expect(':');
         return name;
     }
 
-    private String knownName(Names known) throws MalformedJson {
-        for (int i = 0; i < known.size(); i++) {
-            Literal quoted = known.quoted(i);
-            if (quoted.isAt(text, at)) {
-                at += quoted.length();
-                return known.get(i);
-            }
+    /** Does for {@link #nextMember} and {@link #name}, if this name comes next with no space or escape. Otherwise it does nothing. */
+    public boolean takeName(Names known, int index) {
+        Literal spelled = known.spelled(index);
+        int start = justOpened ? at : at + 1;
+        if (!(justOpened || current() == ',') || !spelled.isAt(text, start)) {
+            return false;
         }
-        return string();
+        justOpened = false;
+        at = start + spelled.length();
+        return true;
     }
 
     /** An escape may yield half a surrogate pair, which is the caller's to refuse. */

@@ -117,7 +117,14 @@ public final class JsonWriter {
     }
 
     private JsonWriter name(String name) {
-        return put('"').put(name).put('"').put(':');
+        makeRoom(name.length() + 3);
+        int end = length + 1 + name.length();
+        out[length] = '"';
+        copy(name, length + 1);
+        out[end] = '"';
+        out[end + 1] = ':';
+        length = end + 2;
+        return this;
     }
 
     private JsonWriter put(char ascii) {
@@ -126,12 +133,16 @@ public final class JsonWriter {
         return this;
     }
 
-    @SuppressWarnings("deprecation") // For dropping each char's high byte, which ASCII does not have.
     private JsonWriter put(String ascii) {
         makeRoom(ascii.length());
-        ascii.getBytes(0, ascii.length(), out, length);
+        copy(ascii, length);
         length += ascii.length();
         return this;
+    }
+
+    @SuppressWarnings("deprecation") // For dropping each char's high byte, which ASCII does not have.
+    private void copy(String ascii, int at) {
+        ascii.getBytes(0, ascii.length(), out, at);
     }
 
     private JsonWriter put(byte[] bytes) {

@@ -8,12 +8,12 @@ public final class Names {
     static final Names NONE = new Names();
 
     private final String[] names;
-    private final Literal[] quoted;
+    private final Literal[] spelled;
 
     public Names(String... names) {
         this.names = names.clone();
-        this.quoted = List.of(names).stream()
-                .map(name -> new Literal('"' + name + '"'))
+        this.spelled = List.of(names).stream()
+                .map(name -> new Literal('"' + name + "\":"))
                 .toArray(Literal[]::new);
     }
 
@@ -26,7 +26,7 @@ public final class Names {
     }
 
     /** Negative if it is none of them. */
-    @SuppressWarnings("ReferenceEquality") // A cursor returns these very strings, unless the name had an escape.
+    @SuppressWarnings("ReferenceEquality") // A cursor returns these very strings, unless the name was spelled oddly.
     public int indexOf(String name) {
         for (int same = 0; same < names.length; same++) {
             if (names[same] == name) {
@@ -40,8 +40,9 @@ public final class Names {
         return index;
     }
 
-    Literal quoted(int index) {
-        return quoted[index];
+    /** In quotes, and with its colon. */
+    Literal spelled(int index) {
+        return spelled[index];
     }
 
     @Override

@@ -30,8 +30,17 @@ public final class Placement {
     /** Set in the last slot of a run that has an epoch. */
     private static final int HAS_EPOCH = 1 << 14;
 
+    private static final int BLOCK_SLOTS = 64;
+    private static final short MIXED = -1;
+
     private final short[] shards = new short[SLOTS];
     private final int[] epochs = new int[SLOTS];
+
+    /**
+     * The shard of each block whose slots all have the same, or {@link #MIXED}. A busy node finds most of the whole table out of
+     * its cache in every turn, and this takes only two lines.
+     */
+    private final short[] blocks = new short[SLOTS / BLOCK_SLOTS];
 
     /** The table that a cluster of so many shards is founded with. Part of the on-disk format. */
     public Placement(int foundingShards) {
@@ -45,6 +54,15 @@ public final class Placement {
         for (int slot = 0; slot < SLOTS; slot++) {
             shards[slot] = (short) shardOfSlot.applyAsInt(slot);
             epochs[slot] = shards[slot];
+        }
+        sumUp();
+    }
+
+    /** Call after any change of the shards. */
+    private void sumUp() {
+        for (int slot = 0; slot < SLOTS; slot++) {
+            int block = slot / BLOCK_SLOTS;
+            blocks[block] = (slot % BLOCK_SLOTS == 0 || blocks[block] == shards[slot]) ? shards[slot] : MIXED;
         }
     }
 
@@ -75,6 +93,7 @@ public final class Placement {
             Arrays.fill(parsed.epochs, first, last + 1, epoch);
             first = last + 1;
         }
+        parsed.sumUp();
         return parsed;
     }
 
@@ -110,7 +129,8 @@ public final class Placement {
     }
 
     public int shardOfSlot(int slot) {
-        return shards[slot];
+        int shard = blocks[Math.floorDiv(slot, BLOCK_SLOTS)];
+        return shard == MIXED ? shards[slot] : shard;
     }
 
     public int shardOf(String owner) {
@@ -155,6 +175,7 @@ public final class Placement {
             merged.shards[slot] = later.shards[slot];
             merged.epochs[slot] = later.epochs[slot];
         }
+        merged.sumUp();
         return merged;
     }
 
@@ -165,6 +186,7 @@ public final class Placement {
             next.shards[slot] = (short) shard;
             next.epochs[slot] = Math.max(epochs[slot] + 1, shard);
         });
+        next.sumUp();
         return next;
     }
 

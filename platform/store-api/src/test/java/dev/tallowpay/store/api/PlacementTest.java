@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,18 @@ class PlacementTest {
             owners[placement.shardOf("shopper:s" + i)]++;
         }
         assertThat(Arrays.stream(owners)).allSatisfy(count -> assertThat(count).isBetween(19_400, 20_600));
+    }
+
+    @Test
+    void oneSlotMayLieApartFromAllItsNeighbours() {
+        for (int moved = 0; moved < 200; moved++) {
+            Placement one = new Placement(1).with(Slots.of(IntStream.of(moved)), 1);
+
+            for (Placement table : List.of(one, Placement.parse(one.toBytes()), new Placement(1).merge(one))) {
+                assertThat(IntStream.range(0, Placement.SLOTS).filter(slot -> table.shardOfSlot(slot) != 0))
+                        .containsExactly(moved);
+            }
+        }
     }
 
     @Test

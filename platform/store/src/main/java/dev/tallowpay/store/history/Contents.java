@@ -28,11 +28,10 @@ record Contents(
     static final int NO_SEGMENT = -1;
 
     HistoryManifest toManifest() {
-        HistoryManifest.Builder manifest = HistoryManifest.newBuilder()
+        HistoryManifest.Builder manifest = indexes.toManifest()
                 .setSealedBefore(sealedBefore)
                 .addAllSlots(slots.stream().filter(slot -> slot.getBlocks() > 0).toList())
-                .addAllSegments(segments)
-                .addAllRuns(indexes.toRecords());
+                .addAllSegments(segments);
         return (receiving == NO_SEGMENT ? manifest : manifest.setReceiving(receiving)).build();
     }
 

@@ -89,9 +89,9 @@ public final class FileHistory implements History {
         if (!name.isEmpty()) {
             names.add(HistoryFiles.manifestFile(folder, name).toFile().getName());
         }
+        savedFiles = new SavedFiles(folder, names);
         writer = new HistoryWriter(folder, stored, memoryBytes, seeds);
         published = new Published(writer.contents(0), () -> queue.await(queue.add(this::publish)));
-        savedFiles = new SavedFiles(folder, names);
         publish();
         reader = new BlockReader(folder);
         answers = new Answers(reader, published, archive, CACHE_BYTES);
@@ -106,7 +106,7 @@ public final class FileHistory implements History {
      * It changes no file until it is changed or saved itself, so it can also open a checkpoint.
      *
      * @param name of a save, or empty to begin a history
-     * @param memoryBytes for the filters of keys, outside the heap. They take 2 bytes for each key until that is reached
+     * @param memoryBytes for the filters of keys, outside the heap. They take 2 to 3.5 bytes for each key until that is reached
      */
     public static FileHistory open(Path folder, String name, long memoryBytes, SectionSource archive)
             throws IOException {
@@ -117,7 +117,7 @@ public final class FileHistory implements History {
             Path folder, String name, long memoryBytes, SectionSource archive, LongSupplier seeds, Duration quiet)
             throws IOException {
         FileHistory history = new FileHistory(folder, name, memoryBytes, archive, seeds, quiet);
-        history.upkeep.load(history.published.contents().indexes());
+        history.upkeep.load();
         history.queue.start();
         return history;
     }
@@ -129,7 +129,7 @@ public final class FileHistory implements History {
 
     @Override
     public boolean isLoaded() {
-        return published.contents().indexes().isLoaded();
+        return !upkeep.isLoading();
     }
 
     @Override
@@ -137,15 +137,17 @@ public final class FileHistory implements History {
         Contents now = published.contents();
         BitSet passed = new BitSet(keys.size());
         long[] hashes = new long[keys.size()];
+        int[] slots = new int[keys.size()];
         for (int i = 0; i < hashes.length; i++) {
             SoughtKey key = keys.get(i);
+            slots[i] = key.slot();
             long seed = now.seeds()[key.slot()];
             hashes[i] = IndexHashes.key(seed, IndexHashes.owner(seed, key.subject()), key.serial());
             if (!published.covers(now.changes(), key.slot())) {
                 passed.set(i);
             }
         }
-        now.indexes().markPossibleKeys(hashes, passed);
+        now.indexes().markPossibleKeys(slots, hashes, passed);
         return passed;
     }
 
@@ -302,10 +304,12 @@ public final class FileHistory implements History {
 
     /** Returns once every change so far is made, and nothing is left to merge or tidy. */
     Contents settle() throws IOException {
+        upkeep.hurry(true);
         do {
             LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
             queue.await(queue.add(this::maintain));
         } while (busy);
+        upkeep.hurry(false);
         return published.contents();
     }
 
@@ -323,7 +327,8 @@ public final class FileHistory implements History {
     private void publish() throws IOException {
         Contents contents = writer.contents(changesMade);
         published.set(contents);
-        contents.indexes().toRecords().forEach(run -> savedFiles.used(run.getName()));
+        writer.runs().published();
+        savedFiles.used(HistoryFiles.namesIn(contents.indexes().toManifest().build()));
         sizeBytes = contents.indexes().fileBytes()
                 + contents.segments().stream()
                         .mapToLong(segment -> segment.getLocal().getBytes())
@@ -378,7 +383,7 @@ public final class FileHistory implements History {
             committed = this;
             queue.add(() -> {
                 savedFiles.committed(names);
-                savedFiles.sweep(writer.fileNames(), upkeep.isBusy());
+                savedFiles.sweep(writer.fileNames(), upkeep::mayHaveWritten);
                 reader.release();
             });
         }

@@ -6,6 +6,7 @@ import dev.tallowpay.store.history.files.BadFileException;
 import dev.tallowpay.store.history.files.DraftFile;
 import dev.tallowpay.store.history.files.FinishedFile;
 import dev.tallowpay.store.history.index.Indexes;
+import dev.tallowpay.store.history.records.FilterRecord;
 import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.RunRecord;
 import dev.tallowpay.store.history.records.SegmentRecord;
@@ -27,7 +28,8 @@ public final class HistoryFiles {
     private HistoryFiles() {}
 
     public static boolean isOne(Path file) {
-        return Stream.of(MANIFEST_SUFFIX, SegmentFiles.SUFFIX, Indexes.SUFFIX).anyMatch(file.toString()::endsWith);
+        return Stream.of(MANIFEST_SUFFIX, SegmentFiles.SUFFIX, Indexes.SUFFIX, Indexes.FILTER_SUFFIX)
+                .anyMatch(file.toString()::endsWith);
     }
 
     /** Any other file passes. */
@@ -117,11 +119,13 @@ public final class HistoryFiles {
 
     /** Without its own. */
     static Set<String> namesIn(HistoryManifest manifest) {
-        return Stream.concat(
+        return Stream.of(
                         manifest.getRunsList().stream().map(RunRecord::getName),
+                        manifest.getFiltersList().stream().map(FilterRecord::getName),
                         manifest.getSegmentsList().stream()
                                 .filter(SegmentRecord::hasLocal)
                                 .map(segment -> SegmentFiles.nameOf(segment.getLocal())))
+                .flatMap(names -> names)
                 .collect(Collectors.toCollection(HashSet::new));
     }
 

@@ -17,7 +17,6 @@ import dev.tallowpay.store.history.records.ArchivedSegment;
 import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.HistoryPiece;
 import dev.tallowpay.store.history.records.MovedBlock;
-import dev.tallowpay.store.history.records.RunRecord;
 import dev.tallowpay.store.history.records.SegmentCopy;
 import dev.tallowpay.store.history.records.SegmentRecord;
 import dev.tallowpay.store.history.records.SlotExtent;
@@ -78,20 +77,15 @@ final class HistoryWriter implements AutoCloseable {
             received.addAll(SegmentFiles.read(folder, segments.get(receiving).getLocal()));
             receivedBytes = segments.get(receiving).getLocal().getBytes();
         }
-        runs = new IndexKeeper(folder, filterBytes);
-        try {
-            for (RunRecord run : stored.getRunsList()) {
-                runs.open(run);
-            }
-        } catch (IOException e) {
-            runs.close();
-            throw e;
-        }
+        runs = new IndexKeeper(folder, stored, filterBytes);
     }
 
     /** For any thread. Replicas need not have the same runs, so it does not matter which seal is the first to notice. */
     void enterFormat(int format) {
         digestsInPages = format >= KnownCommands.RECORD_FORMAT;
+        if (format >= KnownCommands.INDEX_FORMAT) {
+            runs.beginPacking();
+        }
     }
 
     IndexKeeper runs() {
@@ -99,10 +93,8 @@ final class HistoryWriter implements AutoCloseable {
     }
 
     Set<String> fileNames() {
-        return HistoryFiles.namesIn(HistoryManifest.newBuilder()
-                .addAllSegments(segments)
-                .addAllRuns(runs.current().toRecords())
-                .build());
+        return HistoryFiles.namesIn(
+                runs.current().toManifest().addAllSegments(segments).build());
     }
 
     /** Writes what pieces have brought. */

@@ -42,7 +42,7 @@ final class Published {
         return changes >= movedAt.get(slot);
     }
 
-    /** Waits for contents that have the slot as it is now. If a file is replaced meanwhile, the reading begins again. */
+    /** Waits for contents that have the slot as it is now, of which only that slot may be read. If a file is replaced meanwhile, the reading begins again. */
     void read(int slot, Reading reading) throws IOException {
         if (!covers(contents.changes(), slot)) {
             catchUp.run();
@@ -50,7 +50,7 @@ final class Published {
         while (true) {
             Contents now = contents;
             try {
-                read(now, reading);
+                read(now, slot, reading);
                 return;
             } catch (IOException e) {
                 if (now.indexes().equals(contents.indexes())) {
@@ -61,14 +61,14 @@ final class Published {
         }
     }
 
-    private static void read(Contents contents, Reading reading) throws IOException {
-        if (!contents.indexes().hold()) {
+    private static void read(Contents contents, int slot, Reading reading) throws IOException {
+        if (!contents.indexes().hold(slot)) {
             throw new IOException("the history is closed");
         }
         try {
             reading.of(contents);
         } finally {
-            contents.indexes().release();
+            contents.indexes().release(slot);
         }
     }
 

@@ -5,9 +5,9 @@ import dev.tallowpay.store.api.v4.Block;
 import dev.tallowpay.store.history.index.BlockPlace;
 import dev.tallowpay.store.history.index.IndexKeeper;
 import dev.tallowpay.store.history.index.IndexKind;
+import dev.tallowpay.store.history.index.Indexes;
 import dev.tallowpay.store.history.index.ItemCursor;
 import dev.tallowpay.store.history.records.HistoryManifest;
-import dev.tallowpay.store.history.records.RunRecord;
 import dev.tallowpay.store.history.records.SegmentCopy;
 import dev.tallowpay.store.history.segment.BlockFrame;
 import dev.tallowpay.store.history.segment.SegmentFiles;
@@ -19,8 +19,6 @@ import java.util.function.Consumer;
 
 /** Reads the latest part of a checkpoint's sealed history. */
 public final class SavedBlocks {
-    private static final long FILTER_BYTES = 1 << 20;
-
     /** The checkpoint's segments, of which some may be only in the archive. */
     public interface Segments {
         byte[] read(String file, long offset, int bytes) throws IOException;
@@ -33,13 +31,11 @@ public final class SavedBlocks {
             long timeMs, Slots slots, Path checkpoint, String name, Segments segments, Consumer<Block> visitor)
             throws IOException {
         HistoryManifest manifest = HistoryFiles.readManifest(checkpoint, name);
-        try (IndexKeeper runs = new IndexKeeper(checkpoint, FILTER_BYTES)) {
-            for (RunRecord run : manifest.getRunsList()) {
-                runs.open(run);
-            }
+        try (IndexKeeper runs = new IndexKeeper(checkpoint, manifest, 0)) {
+            Indexes indexes = runs.current();
             for (int slot : slots.stream().toArray()) {
                 List<BlockPlace> places = new ArrayList<>();
-                for (ItemCursor items = runs.current().scan(IndexKind.PLACES, slot, 0); items.next(); ) {
+                for (ItemCursor items = indexes.scan(IndexKind.PLACES, slot, 0); items.next(); ) {
                     places.add(BlockPlace.at(items));
                 }
                 long laterBaseMs = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.history;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.history.files.DraftFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Deletes the files that neither the history nor any save needs. Use it on the changes' thread. */
 final class SavedFiles {
@@ -22,8 +24,10 @@ final class SavedFiles {
 
     private final Set<String> used = new HashSet<>();
 
-    SavedFiles(Path folder, Set<String> opened) {
+    SavedFiles(Path folder, Set<String> opened) throws IOException {
         this.folder = folder;
+        // Under load the background is always busy, so what a crash has left must be known from what it writes.
+        Folders.list(folder).forEach(file -> used.add(file.toFile().getName()));
         saved(opened);
     }
 
@@ -32,8 +36,8 @@ final class SavedFiles {
         used.addAll(names);
     }
 
-    void used(String name) {
-        used.add(name);
+    void used(Set<String> names) {
+        used.addAll(names);
     }
 
     void committed(Set<String> names) {
@@ -42,8 +46,8 @@ final class SavedFiles {
         }
     }
 
-    /** @param busy work in the background may have written files that are not yet in use */
-    void sweep(Set<String> inUse, boolean busy) {
+    /** @param mayBeNew names of files that work in the background may have written, and that are not yet in use */
+    void sweep(Set<String> inUse, Predicate<String> mayBeNew) {
         Set<String> needed = new HashSet<>(inUse);
         saves.forEach(needed::addAll);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
@@ -51,7 +55,7 @@ final class SavedFiles {
                 String name = file.toFile().getName();
                 if ((HistoryFiles.isOne(file) || name.endsWith(DraftFile.SUFFIX))
                         && !needed.contains(name)
-                        && (used.remove(name) || !busy)) {
+                        && (used.remove(name) || !mayBeNew.test(name))) {
                     Files.deleteIfExists(file);
                 }
             }

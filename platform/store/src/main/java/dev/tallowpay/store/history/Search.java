@@ -62,8 +62,8 @@ final class Search {
     }
 
     Recalled key(Text key) throws IOException {
-        for (Hit block : blocksWithKey(Names.serial(key))) {
-            Recalled found = read(block).recall(key);
+        for (ItemCursor hits = itemsOfKey(Names.serial(key)); hits.next(); ) {
+            Recalled found = read(new Hit(hits)).recall(key);
             if (found != null) {
                 return found;
             }
@@ -77,7 +77,7 @@ final class Search {
         for (OrderId order : orders) {
             found.put(order, SealedOrder.UNKNOWN);
             blocks.addAll(blocksWithCredit(Names.shopper(order.getShopper()), order.getSerial()));
-            blocks.addAll(owner.hasShopper() ? blocksWithKey(order.getSerial()) : List.of());
+            blocks.addAll(owner.hasShopper() ? blocks(itemsOfKey(order.getSerial())) : List.of());
         }
         Set<ByteString> serials = orders.stream().map(OrderId::getSerial).collect(Collectors.toSet());
         for (Hit block : blocks) {
@@ -142,7 +142,7 @@ final class Search {
             return false;
         }
         return pages.hasDigest(digest)
-                || blocks(IndexKind.CREDITS, IndexHashes.lastEntry(seed, ownerHash, sequence, digest)).stream()
+                || credits(IndexHashes.lastEntry(seed, ownerHash, sequence, digest)).stream()
                         .anyMatch(hit -> hit.block() == pages.block());
     }
 
@@ -150,19 +150,22 @@ final class Search {
         return contents.segments().get(place.segment()).hasLocal();
     }
 
-    private List<Hit> blocksWithKey(ByteString serial) throws IOException {
-        return blocks(IndexKind.KEYS, IndexHashes.key(seed, ownerHash, Span.of(serial.toByteArray())));
+    private ItemCursor itemsOfKey(ByteString serial) {
+        return contents.indexes().findKey(slot, IndexHashes.key(seed, ownerHash, Span.of(serial.toByteArray())));
     }
 
     private List<Hit> blocksWithCredit(Party payer, ByteString serial) throws IOException {
-        return blocks(
-                IndexKind.CREDITS,
+        return credits(
                 IndexHashes.credit(seed, ownerHash, Span.of(payer.toByteArray()), Span.of(serial.toByteArray())));
     }
 
-    private List<Hit> blocks(IndexKind kind, long hash) throws IOException {
+    private List<Hit> credits(long hash) throws IOException {
+        return blocks(contents.indexes().find(IndexKind.CREDITS, slot, hash, 0));
+    }
+
+    private static List<Hit> blocks(ItemCursor hits) throws IOException {
         List<Hit> blocks = new ArrayList<>();
-        for (ItemCursor hits = contents.indexes().find(kind, slot, hash, 0); hits.next(); ) {
+        while (hits.next()) {
             blocks.add(new Hit(hits));
         }
         return blocks;

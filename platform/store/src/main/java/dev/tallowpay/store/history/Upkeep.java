@@ -2,27 +2,32 @@ package dev.tallowpay.store.history;
 
 import dev.tallowpay.rpc.BackgroundThreads;
 import dev.tallowpay.rpc.Tier;
-import dev.tallowpay.store.history.index.Indexes;
-import dev.tallowpay.store.history.index.RunMerge;
+import dev.tallowpay.store.history.index.Chore;
+import dev.tallowpay.store.history.index.FilterRenewal;
+import dev.tallowpay.store.history.index.IndexKeeper;
 import dev.tallowpay.store.history.records.SegmentCopy;
 import dev.tallowpay.store.history.segment.SegmentFiles;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
-/** Loads filters, merges runs, and frees the disk of slots that were dropped, on background threads. Use it on the changes' thread. */
+/** Renews filters, merges runs, and frees the disk of slots that were dropped, on background threads. Use it on the changes' thread. */
 final class Upkeep implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Upkeep.class.getName());
 
-    /** So that small runs do not pile up behind a large merge. */
-    private static final int MERGES = 2;
+    /** A start waits for the filters of so many. */
+    private static final int AWAITED_KEYS = 500_000;
+
+    /** That is two million keys, or several times what the growth of filters takes at capacity. */
+    private static final long RENEWED_BYTES_PER_SECOND = 16 << 20;
 
     private static final long REST_AFTER_FAILURE_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long TIDIED_BYTES_PER_SECOND = 64 << 20;
@@ -37,7 +42,6 @@ final class Upkeep implements AutoCloseable {
                 BackgroundThreads.confineCaller(Tier.STORE);
                 work.run();
             }));
-    private final AtomicInteger writing = new AtomicInteger();
     private final Path folder;
     private final HistoryWriter writer;
     private final ChangeQueue changes;
@@ -46,11 +50,19 @@ final class Upkeep implements AutoCloseable {
     private final long quietNanos;
     private long restUntil = System.nanoTime();
     private long droppedAt = restUntil;
+    private long sealedAt = restUntil;
+    private long lastSerial;
+    private int chores;
     private boolean tidying;
     private int lastTidied = -1;
+    private volatile boolean loading;
+    private volatile boolean hurried;
     private volatile boolean closing;
 
-    /** @param quiet a move drops its slots in many steps, so files are written again only so long after the last */
+    /**
+     * @param quiet a move drops its slots in many steps, so files are written again only so long after the last. After half as
+     *     long without a seal, there is time for narrower merges
+     */
     Upkeep(
             Path folder,
             HistoryWriter writer,
@@ -66,18 +78,30 @@ final class Upkeep implements AutoCloseable {
         quietNanos = quiet.toNanos();
     }
 
-    void load(Indexes indexes) {
-        if (!indexes.isLoaded() && indexes.hold()) {
-            threads.execute(() -> {
-                try {
-                    indexes.load(() -> closing);
-                } catch (IOException e) {
-                    failed.accept(e);
-                } finally {
-                    indexes.release();
-                }
-            });
+    /** Call before the first change. It does not wait for the filters of a long history. */
+    void load() {
+        FilterRenewal load = writer.runs().beginRenewal(false, false);
+        if (load != null && load.keys() > AWAITED_KEYS) {
+            renew(load);
+        } else if (load != null) {
+            try {
+                load.work(_ -> {});
+            } catch (IOException e) {
+                failed.accept(e);
+            } finally {
+                load.end();
+            }
         }
+    }
+
+    /** For any thread. */
+    boolean isLoading() {
+        return loading;
+    }
+
+    /** For any thread. While it holds, no chore is paced. */
+    void hurry(boolean now) {
+        hurried = now;
     }
 
     void slotsDropped() {
@@ -87,11 +111,20 @@ final class Upkeep implements AutoCloseable {
     void startDue(Contents contents) {
         long now = System.nanoTime();
         boolean quiet = now - droppedAt >= quietNanos;
+        IndexKeeper runs = writer.runs();
+        if (runs.lastSerial() != lastSerial) {
+            lastSerial = runs.lastSerial();
+            sealedAt = now;
+        }
+        boolean atLeisure = now - sealedAt >= quietNanos / 2;
         if (now - restUntil >= 0) {
-            RunMerge merge =
-                    writer.runs().mergesUnderWay() < MERGES ? writer.runs().beginMerge(quiet) : null;
+            Chore merge = runs.beginMerge(atLeisure, quiet);
             if (merge != null) {
-                merge(merge);
+                start(merge, runs::mergedBytesPerSecond, () -> {});
+            }
+            FilterRenewal renewal = runs.beginRenewal(atLeisure, quiet);
+            if (renewal != null) {
+                renew(renewal);
             }
             for (int left = contents.segments().size(); left > 0 && quiet && !tidying; left--) {
                 lastTidied = (lastTidied + 1) % contents.segments().size();
@@ -103,7 +136,11 @@ final class Upkeep implements AutoCloseable {
     }
 
     boolean isBusy() {
-        return tidying || writer.runs().mergesUnderWay() > 0;
+        return tidying || chores > 0;
+    }
+
+    boolean mayHaveWritten(String file) {
+        return file.endsWith(SegmentFiles.SUFFIX) ? tidying : isBusy();
     }
 
     /** Abandons what is under way. */
@@ -113,29 +150,38 @@ final class Upkeep implements AutoCloseable {
         threads.close();
     }
 
-    private void merge(RunMerge merge) {
-        start(() -> writer.runs().abandon(merge), () -> {
-            write(merge);
-            return () -> {
-                Indexes replaced = writer.runs().finish(merge);
-                publish.run();
-                replaced.release();
-            };
-        });
+    private void renew(FilterRenewal renewal) {
+        loading = renewal.isLoad();
+        start(renewal, () -> renewal.isLoad() ? Long.MAX_VALUE : RENEWED_BYTES_PER_SECOND, () -> loading = false);
     }
 
-    /** It rests only while it is alone, so no other merge waits the longer for its turn. */
-    private void write(RunMerge merge) throws IOException {
-        MergeRests rests = new MergeRests(() -> writing.get() >= MERGES, System::nanoTime, LockSupport::parkNanos);
-        writing.incrementAndGet();
-        try {
-            merge.write(() -> {
-                rests.restIfDue();
-                return closing;
-            });
-        } finally {
-            writing.decrementAndGet();
-        }
+    /** @param worked runs on the chore's thread, even while changes fail */
+    private void start(Chore chore, LongSupplier bytesPerSecond, Runnable worked) {
+        chores++;
+        Runnable ended = () -> {
+            chore.end();
+            chores--;
+        };
+        start(ended, () -> {
+            Pace pace = new Pace(
+                    () -> hurried ? Long.MAX_VALUE : bytesPerSecond.getAsLong(),
+                    System::nanoTime,
+                    LockSupport::parkNanos);
+            try {
+                chore.work(bytes -> {
+                    if (closing) {
+                        throw new InterruptedIOException("the history is closing");
+                    }
+                    pace.made(bytes);
+                });
+            } finally {
+                worked.run();
+            }
+            return () -> {
+                chore.finish();
+                publish.run();
+            };
+        });
     }
 
     private void tidy(int id, Contents contents) {

@@ -140,7 +140,7 @@ class FileHistoryTest {
             history.seal(segment, 0, checkouts.next(1_000));
             history.settle();
         }
-        assertThat(history.settle().indexes().toRecords()).hasSize(1 + 4);
+        assertThat(history.settle().indexes().toManifest().getRunsList()).hasSize(1 + 4);
 
         for (int i = 0; i < 1_000; i++) {
             CreditQuery credit =
@@ -150,16 +150,17 @@ class FileHistoryTest {
                     .isFalse();
         }
 
-        assertThat(history.settle().indexes().toRecords()).hasSize(1 + 1);
+        assertThat(history.settle().indexes().toManifest().getRunsList()).hasSize(1 + 1);
     }
 
     @Test
-    void aLargeFilterIsLoadedAfterTheStartAndABadOneIsReported() throws IOException {
+    void largeFiltersAreLoadedAfterTheStartAndABadRunIsReported() throws IOException {
         Path folder = Files.createDirectory(root.resolve("a"));
         String name;
         try (FileHistory history = FileHistory.open(folder, "", 256 << 20, archive)) {
+            history.enterFormat(KnownCommands.NEWEST_FORMAT);
             Sales sales = new Sales(1_000);
-            for (int segment = 0; segment < 8; segment++) {
+            for (int segment = 0; segment < 14; segment++) {
                 history.seal(segment, 0, sales.next(40_000));
                 history.settle();
             }
@@ -169,13 +170,12 @@ class FileHistoryTest {
         FileHistory sound = open("a", name);
         Awaitility.await().until(sound::isLoaded);
         assertThat(sound.takeDamage()).isEmpty();
+        assertThat(sound.settle().indexes().filterBytes()).isPositive();
 
-        Path run = filesIn("a", ".lookup").getFirst();
-        flip(run, (int) Files.size(run) - 100);
+        flip(filesIn("a", ".lookup").getFirst(), 20);
         FileHistory bad = open("a", name);
 
         Awaitility.await().until(() -> bad.takeDamage().isPresent());
-        assertThat(bad.isLoaded()).isFalse();
     }
 
     @Test

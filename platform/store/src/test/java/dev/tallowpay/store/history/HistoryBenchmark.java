@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Archived;
 import dev.tallowpay.store.api.v4.ObjectRef;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.index.IndexKind;
 import dev.tallowpay.store.history.index.Indexes;
 import dev.tallowpay.store.history.segment.SlotItems;
@@ -50,6 +51,7 @@ final class HistoryBenchmark {
         long memoryBytes = Long.parseLong(args[3]) << 20;
         String name = "";
         try (FileHistory history = FileHistory.open(folder, name, memoryBytes, new FakeArchive())) {
+            history.enterFormat(Integer.getInteger("format", KnownCommands.NEWEST_FORMAT));
             for (int segment = 0; segment < WARM_SEGMENTS; segment++) {
                 seal(history, segment, sales);
             }
@@ -75,7 +77,8 @@ final class HistoryBenchmark {
                     .forever()
                     .until(history::isLoaded);
             print("ms until its filters are loaded", (System.nanoTime() - began) / 1e6);
-            print("runs", history.files().size() - 1);
+            print("files", history.files().size());
+            print("runs for a slot", history.settle().indexes().runsWith(0));
             print("MiB of filters", history.settle().indexes().filterBytes() / 1048576.0);
             for (int together : new int[] {64, 1, 64, 1}) {
                 look(history, together);

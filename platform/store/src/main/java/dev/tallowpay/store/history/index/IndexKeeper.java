@@ -1,178 +1,230 @@
 package dev.tallowpay.store.history.index;
 
 import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.history.records.HistoryManifest;
 import dev.tallowpay.store.history.records.RunRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Makes each set of runs from the one before, and holds the current one. Use it from one thread. */
 public final class IndexKeeper implements AutoCloseable {
-    /** So many runs of about one size are merged. An item is then written five times on its way to 400 million keys. */
-    private static final int FAN_IN = 8;
+    /** A start reads the filter of a run of an earlier format only to check it. So one with a larger filter is written again. */
+    private static final int MOST_IDLE_FILTER_BYTES = 1 << 20;
 
-    /** A search may read every run. So half as many are merged once searches have spent on them what that costs. */
-    private static final int SEARCHED_FAN_IN = FAN_IN / 2;
-
-    /** Merging a page takes as long as so many reads. */
-    private static final int READS_PER_MERGED_PAGE = 8;
-
-    /** A start does not wait for a larger filter. */
-    private static final int AWAITED_FILTER_BYTES = 1 << 20;
+    /** What a plan depends on. Reads count by their logarithm, so that it need not be made again after each. */
+    private record Grounds(List<Run> runs, int reads, boolean narrow, boolean tidy, boolean packs) {
+        boolean isStale(Run run) {
+            return (tidy && run.untidy()) || (packs && run.file().footer().filterBytes() > MOST_IDLE_FILTER_BYTES);
+        }
+    }
 
     private final Path folder;
     private final long filterBytes;
-    private final List<Indexes.Run> runs = new ArrayList<>();
-    private final List<RunMerge> merges = new ArrayList<>();
+    private final KeyFilters filters;
 
-    /** All filters together get so many bytes. Beyond that the largest are halved, and pass more keys */
-    public IndexKeeper(Path folder, long filterBytes) {
+    /** The least dense first. */
+    private final List<Run> runs = new ArrayList<>();
+
+    /** Those that count no longer, and that readers may still be given. */
+    private final List<Run> spent = new ArrayList<>();
+
+    private @Nullable Merging merging;
+    private @Nullable Grounds planned;
+    private MergePlan plan = MergePlan.NONE;
+    private long lastSerial;
+    private volatile boolean packs;
+    private volatile long mergedBytesPerSecond = 1;
+
+    /**
+     * Its filters pass every key until they are {@linkplain #beginRenewal renewed}.
+     *
+     * @param filterBytes all filters together get so many
+     */
+    public IndexKeeper(Path folder, HistoryManifest stored, long filterBytes) throws IOException {
         this.folder = folder;
         this.filterBytes = filterBytes;
+        try {
+            for (RunRecord run : stored.getRunsList()) {
+                insert(Run.open(folder, run));
+            }
+        } catch (IOException e) {
+            runs.forEach(run -> run.file().release());
+            throw e;
+        }
+        filters = new KeyFilters(folder, filterBytes, runs, stored.getFiltersList());
+        stored.getFiltersList().forEach(filter -> lastSerial = Math.max(lastSerial, filter.getSerial()));
+        packs = runs.stream().anyMatch(run -> run.file().footer().isPacked());
+        retireEmptyRuns();
+    }
+
+    /** From now on, files are written as format 9 has them. For any thread. */
+    public void beginPacking() {
+        packs = true;
     }
 
     public Indexes current() {
-        return new Indexes(runs);
+        return new Indexes(runs, filters);
     }
 
-    /** A large filter is left to {@link Indexes#load}, or to the first search. */
-    public void open(RunRecord stored) throws IOException {
-        insert(
-                RunFile.open(folder.resolve(stored.getName()), AWAITED_FILTER_BYTES),
-                Slots.parse(stored.getDropped()),
-                List.of());
+    /** Call once readers have been given the {@linkplain #current current} indexes. */
+    public void published() {
+        spent.forEach(run -> run.file().release());
+        spent.clear();
     }
 
+    /** Its keys go into the filters as they come. */
     public RunOutput beginRun() throws IOException {
-        return new RunOutput(folder, filterBytes);
+        return new RunOutput(folder, packs ? null : new RunFilter(filterBytes), filters::add);
     }
 
-    /** Changes nothing if it fails. */
+    /** Changes no answer if it fails. */
     public void add(RunOutput run) throws IOException {
         add(List.of(run.finish()));
     }
 
     /** Adds all of these finished runs, or none. */
     void add(List<String> names) throws IOException {
-        List<RunFile> files = new ArrayList<>();
+        List<Run> added = new ArrayList<>();
         try {
             for (String name : names) {
-                files.add(RunFile.open(folder.resolve(name)));
+                added.add(Run.open(folder, name, lastSerial + 1));
             }
         } catch (IOException e) {
-            files.forEach(RunFile::release);
+            added.forEach(run -> run.file().release());
             throw e;
         }
-        files.forEach(file -> insert(file, Slots.NONE, List.of()));
+        added.forEach(this::insert);
+        retireEmptyRuns();
+    }
+
+    /** It rises whenever runs are added, other than by a merge. */
+    public long lastSerial() {
+        return lastSerial;
     }
 
     public void drop(Slots slots) {
-        runs.replaceAll(run -> new Indexes.Run(run.file(), run.dropped().plus(slots)));
+        BitSet left = BitSet.valueOf(slots.toBytes().toByteArray());
+        runs.replaceAll(run -> run.without(left, true));
+        if (merging != null) {
+            merging.leftMeanwhile.or(left);
+        }
+        retireEmptyRuns();
+        filters.dropped(slots);
     }
 
     /**
-     * A merge that is due and not yet under way. End it with {@link #finish} or {@link #abandon}.
+     * A merge that is due, unless one is under way. In any case it sets {@link #mergedBytesPerSecond}.
      *
-     * @param tidy also write a run again only to be rid of the slots that it has dropped
+     * @param atLeisure no run has been added for a while
+     * @param tidy also write a run again only to be rid of the slots that have left
      */
-    public @Nullable RunMerge beginMerge(boolean tidy) {
-        List<Indexes.Run> idle = runs.reversed().stream()
-                .filter(run -> merges.stream().noneMatch(merge -> merge.reads(run.file())))
-                .toList();
-        for (int count : new int[] {FAN_IN, SEARCHED_FAN_IN}) {
-            for (int i = 0; i + count <= idle.size(); i++) {
-                List<Indexes.Run> some = idle.subList(i, i + count);
-                if (bytesOf(some.getLast()) < (count / 2 + 1) * bytesOf(some.getFirst())
-                        && (count == FAN_IN || searchesWouldRepay(some))) {
-                    return begin(some);
-                }
-            }
+    public @Nullable Chore beginMerge(boolean atLeisure, boolean tidy) {
+        long reads = runs.stream().mapToLong(run -> run.file().reads().sum()).sum();
+        Grounds now = new Grounds(
+                List.copyOf(runs),
+                (int) (8 * Math.log1p((double) reads)),
+                atLeisure || filters.areCrowded(),
+                tidy,
+                packs);
+        if (!now.equals(planned)) {
+            planned = now;
+            plan = MergePlan.of(runs, now.narrow, now::isStale);
         }
-        return idle.stream()
-                .filter(run -> tidy && merges.isEmpty() && !run.dropped().isEmpty())
-                .findFirst()
-                .map(run -> begin(List.of(run)))
-                .orElse(null);
+        mergedBytesPerSecond = plan.bytesPerSecond();
+        RunMerge due = plan.merge();
+        if (merging != null || due == null) {
+            return null;
+        }
+        merging = new Merging(due);
+        return merging;
     }
 
-    public int mergesUnderWay() {
-        return merges.size();
+    /** For any thread. */
+    public long mergedBytesPerSecond() {
+        return mergedBytesPerSecond;
     }
 
-    /** Returns the runs that the new one has replaced. Release them once readers are given the new set. */
-    public Indexes finish(RunMerge merge) throws IOException {
-        // An earlier run may have had the same bytes, and so the same name.
-        if (Files.notExists(folder.resolve(merge.written().name()))) {
-            throw new IOException("the new run was deleted with an old one");
-        }
-        List<Indexes.Run> replaced =
-                runs.stream().filter(run -> merge.reads(run.file())).toList();
-        Slots droppedMeanwhile = Slots.NONE;
-        for (Indexes.Run then : merge.inputs()) {
-            for (Indexes.Run now : replaced) {
-                if (now.file().equals(then.file())) {
-                    droppedMeanwhile = droppedMeanwhile.plus(now.dropped().minus(then.dropped()));
-                }
-            }
-        }
-        insert(merge.written(), droppedMeanwhile, replaced);
-        merges.remove(merge);
-        return new Indexes(replaced);
+    /** Loads, resizes or saves filters, if any is due and no such work is under way. The runs must hold all keys so far. */
+    public @Nullable FilterRenewal beginRenewal(boolean atLeisure, boolean tidy) {
+        return filters.beginRenewal(List.copyOf(runs), lastSerial, new KeyFilters.Occasion(packs, atLeisure, tidy));
     }
 
-    /** It does nothing to one that is finished. */
-    public void abandon(RunMerge merge) {
-        if (merges.remove(merge)) {
-            merge.discard();
-        }
-    }
-
-    /** No merge may be writing. */
+    /** No chore may be at work. */
     @Override
     public void close() {
-        List.copyOf(merges).forEach(this::abandon);
-        current().release();
-        runs.clear();
-    }
-
-    private RunMerge begin(List<Indexes.Run> inputs) {
-        merges.add(new RunMerge(folder, inputs, filterBytes * 3 / 4));
-        return merges.getLast();
-    }
-
-    /** The largest come first, since they are the likeliest to have a block's place. */
-    private void insert(RunFile file, Slots dropped, List<Indexes.Run> replaced) {
-        runs.removeAll(replaced);
-        runs.add(new Indexes.Run(file, dropped));
-        runs.sort(Comparator.comparingLong(IndexKeeper::bytesOf).reversed());
-        while (current().filterBytes() > filterBytes) {
-            Optional<RunFile> largest = runs.stream()
-                    .map(Indexes.Run::file)
-                    .filter(run -> RunFilter.isWhole(run.filterBytes() / 2))
-                    .max(Comparator.comparing((RunFile run) -> RunFilter.isAmple(
-                                    run.filterBytes(), run.footer().keys()))
-                            .thenComparingLong(RunFile::filterBytes));
-            if (largest.isEmpty()) {
-                return;
-            }
-            largest.get().halveFilter();
+        if (merging != null) {
+            merging.end();
         }
+        filters.close();
+        spent.addAll(runs);
+        runs.clear();
+        published();
     }
 
-    private static boolean searchesWouldRepay(List<Indexes.Run> merged) {
-        return merged.stream().mapToLong(run -> run.file().reads()).sum()
-                > READS_PER_MERGED_PAGE
-                        * merged.stream()
-                                .mapToLong(run -> run.file().footer().pages())
-                                .sum();
+    private void insert(Run run) {
+        lastSerial = Math.max(lastSerial, run.serial());
+        runs.add(run);
+        runs.sort(Comparator.comparingDouble(Run::density));
     }
 
-    private static long bytesOf(Indexes.Run run) {
-        return run.file().footer().fileBytes();
+    private void retireEmptyRuns() {
+        runs.removeIf(run -> run.held().isEmpty() && spent.add(run));
+    }
+
+    private final class Merging implements Chore {
+        private final RunMerge merge;
+        private final BitSet leftMeanwhile = new BitSet();
+
+        /** Null if it has no item, and once the keeper has it. */
+        private volatile @Nullable Run written;
+
+        Merging(RunMerge merge) {
+            this.merge = merge;
+            merge.inputs().forEach(run -> run.file().hold());
+        }
+
+        @Override
+        public void work(Progress progress) throws IOException {
+            if (folder.toFile().getUsableSpace() < 2 * merge.bytes()) {
+                throw new IOException("a merge would take over half of the disk that is left");
+            }
+            try (RunOutput out = new RunOutput(folder, packs ? null : new RunFilter(filterBytes * 3 / 4), _ -> {})) {
+                merge.writeTo(out, progress);
+                written = out.isEmpty() ? null : Run.open(folder, out.finish(), merge.serial());
+            }
+        }
+
+        @Override
+        public void finish() throws IOException {
+            Run merged = written;
+            // An earlier run may have had the same bytes, and so the same name.
+            if (merged != null && Files.notExists(folder.resolve(merged.file().name()))) {
+                throw new IOException("the new run was deleted with an old one");
+            }
+            BitSet range = Run.range(merge.firstSlot(), merge.endSlot());
+            runs.replaceAll(run -> merge.reads(run.file()) ? run.without(range, false) : run);
+            if (merged != null) {
+                insert(merged.without(leftMeanwhile, true));
+                written = null;
+            }
+            retireEmptyRuns();
+            filters.merged(merge);
+        }
+
+        @Override
+        public void end() {
+            Run unused = written;
+            if (unused != null) {
+                unused.file().release();
+            }
+            merge.inputs().forEach(run -> run.file().release());
+            merging = null;
+        }
     }
 }

@@ -1,150 +1,150 @@
 package dev.tallowpay.store.history.index;
 
-import dev.tallowpay.store.api.Slots;
-import dev.tallowpay.store.history.records.RunRecord;
+import dev.tallowpay.store.history.records.FilterRecord;
+import dev.tallowpay.store.history.records.HistoryManifest;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A set of runs, which never changes. No item replaces another, so the runs have no order. */
+/** A set of runs, which never changes. No item replaces another, so the runs need no order. */
 public final class Indexes {
     public static final String SUFFIX = ".lookup";
+    public static final String FILTER_SUFFIX = ".filter";
 
-    /** @param dropped slots whose items in it no longer count */
-    record Run(RunFile file, Slots dropped) {}
+    private static final int SCAN_PAGES = 4;
 
-    private static final int SCAN_PAGES = 16;
-
+    /** The newest first. */
     private final Run[] runs;
 
-    Indexes(List<Run> runs) {
-        this.runs = runs.toArray(Run[]::new);
+    private final KeyFilters filters;
+    private final List<FilterRecord> savedFilters;
+
+    Indexes(List<Run> runs, KeyFilters filters) {
+        this.runs = runs.stream()
+                .sorted(Comparator.comparingLong(Run::serial).reversed())
+                .toArray(Run[]::new);
+        this.filters = filters;
+        savedFilters = filters.saved();
     }
 
-    /** Sets the bit of each hash that some filter passes. The caller need not hold the runs. */
-    public void markPossibleKeys(long[] hashes, BitSet passed) {
-        long stamp = RunFilter.CLOSING.tryReadLock();
-        if (stamp == 0) {
-            passed.set(0, hashes.length);
-            return;
-        }
-        try {
-            for (Run run : runs) {
-                RunFilter filter = run.file().filter();
-                if (filter != null) {
-                    filter.touch(hashes, 0, hashes.length);
-                }
-            }
-            for (Run run : runs) {
-                RunFilter filter = run.file().filter();
-                if (filter == null) {
-                    passed.set(0, hashes.length);
-                } else {
-                    filter.mark(hashes, passed);
-                }
-            }
-        } finally {
-            RunFilter.CLOSING.unlockRead(stamp);
-        }
+    /** Sets the bit of each hash that its slot's filter passes. The caller need not hold the runs. */
+    public void markPossibleKeys(int[] slots, long[] hashes, BitSet passed) {
+        filters.mark(slots, hashes, passed);
     }
 
-    private boolean mayHaveKey(long hash) {
-        BitSet passed = new BitSet();
-        markPossibleKeys(new long[] {hash}, passed);
-        return passed.get(0);
-    }
-
-    public boolean isLoaded() {
-        return Arrays.stream(runs).allMatch(run -> run.file().filter() != null);
-    }
-
-    /** Loads the filters that are not yet in memory. The caller holds the runs. */
-    public void load(BooleanSupplier abandoned) throws IOException {
-        for (Run run : runs) {
-            run.file().load(abandoned);
-        }
-    }
-
-    /** Keeps the runs open until {@link #release}. False if a later set has taken this one's place. */
-    public boolean hold() {
-        for (int i = 0; i < runs.length; i++) {
-            if (!runs[i].file().hold()) {
-                runs().subList(0, i).forEach(run -> run.file().release());
+    /** Keeps the slot's runs open until {@link #release}. False if a later set has taken this one's place. */
+    public boolean hold(int slot) {
+        List<RunFile> files = runsOf(slot);
+        for (int i = 0; i < files.size(); i++) {
+            if (!files.get(i).hold()) {
+                files.subList(0, i).forEach(RunFile::release);
                 return false;
             }
         }
         return true;
     }
 
-    public void release() {
-        runs().forEach(run -> run.file().release());
+    public void release(int slot) {
+        runsOf(slot).forEach(RunFile::release);
     }
 
     /** The items with this key, from a rank on. */
-    public ItemCursor find(IndexKind kind, int slot, long key, long firstRank) throws IOException {
-        int partition = kind.partition(slot);
-        List<ItemCursor> cursors = new ArrayList<>();
-        for (Run run : runsOf(slot)) {
-            if (kind != IndexKind.KEYS || new Indexes(List.of(run)).mayHaveKey(key)) {
-                cursors.add(run.file().range(partition, key, firstRank, partition, key, 1));
+    public ItemCursor find(IndexKind kind, int slot, long key, long firstRank) {
+        return new MergedCursor(ranges(kind.partition(slot), key, firstRank, key, 1));
+    }
+
+    /** The items of {@link IndexKind#KEYS} with this hash. It reads a run only once the newer ones have no more. */
+    public ItemCursor findKey(int slot, long hash) {
+        BitSet passed = new BitSet();
+        markPossibleKeys(new int[] {slot}, new long[] {hash}, passed);
+        Iterator<RunFile> files = (passed.isEmpty() ? List.<RunFile>of() : runsOf(slot)).iterator();
+        GroupReader reader = new GroupReader(1);
+        return new ItemCursor() {
+            private @Nullable ItemCursor items;
+
+            @Override
+            public boolean next() throws IOException {
+                while (items == null || !items.next()) {
+                    if (!files.hasNext()) {
+                        return false;
+                    }
+                    items = new RangeCursor(files.next(), reader, IndexKind.KEYS.partition(slot), hash, 0, hash);
+                }
+                standOn(items.partition, items.key, items.rank, items.value);
+                return true;
             }
-        }
-        return new MergedCursor(cursors);
+
+            @Override
+            @Nullable
+            RunFile source() {
+                return items == null ? null : items.source();
+            }
+        };
     }
 
     /** The items of a slot's index, from a key on. */
-    public ItemCursor scan(IndexKind kind, int slot, long firstKey) throws IOException {
-        int partition = kind.partition(slot);
-        List<ItemCursor> cursors = new ArrayList<>();
-        for (Run run : runsOf(slot)) {
-            cursors.add(run.file().range(partition, firstKey, 0, partition, -1, SCAN_PAGES));
-        }
-        return new MergedCursor(cursors);
+    public ItemCursor scan(IndexKind kind, int slot, long firstKey) {
+        return new MergedCursor(ranges(kind.partition(slot), firstKey, 0, -1, SCAN_PAGES));
     }
 
     public BlockPlace place(int slot, Hit hit) throws IOException {
-        BlockPlace place = hit.source == null ? null : placeIn(hit.source, slot, hit.block());
-        for (int i = 0; place == null && i < runs.length; i++) {
-            place = runs[i].dropped().contains(slot) ? null : placeIn(runs[i].file(), slot, hit.block());
+        ItemCursor found = hit.source == null
+                ? null
+                : new RangeCursor(
+                        hit.source, new GroupReader(1), IndexKind.PLACES.partition(slot), hit.block(), 0, hit.block());
+        if (found == null || !found.next()) {
+            found = find(IndexKind.PLACES, slot, hit.block(), 0);
+            if (!found.next()) {
+                throw new IOException("the index lacks block " + hit.block() + " of slot " + slot);
+            }
         }
-        if (place == null) {
-            throw new IOException("the index lacks block " + hit.block() + " of slot " + slot);
-        }
-        return place;
+        return BlockPlace.at(found);
     }
 
-    private static @Nullable BlockPlace placeIn(RunFile run, int slot, int block) throws IOException {
-        int partition = IndexKind.PLACES.partition(slot);
-        ItemCursor found = run.range(partition, block, 0, partition, block, 1);
-        return found.next() ? BlockPlace.at(found) : null;
-    }
-
-    public List<RunRecord> toRecords() {
-        return runs().stream()
-                .map(run -> RunRecord.newBuilder()
-                        .setName(run.file().name())
-                        .setDropped(run.dropped().toBytes())
-                        .build())
-                .toList();
+    /** A manifest with only its runs and filters. */
+    public HistoryManifest.Builder toManifest() {
+        HistoryManifest.Builder manifest = HistoryManifest.newBuilder().addAllFilters(savedFilters);
+        List.of(runs).forEach(run -> manifest.addRuns(run.toRecord()));
+        return manifest;
     }
 
     public long fileBytes() {
-        return runs().stream().mapToLong(run -> run.file().footer().fileBytes()).sum();
+        return List.of(runs).stream()
+                        .mapToLong(run -> run.file().footer().fileBytes())
+                        .sum()
+                + savedFilters.stream().mapToLong(FilterRecord::getBytes).sum();
     }
 
+    /** In memory, now. */
     public long filterBytes() {
-        return runs().stream().mapToLong(run -> run.file().filterBytes()).sum();
+        return filters.bytes();
     }
 
-    List<Run> runs() {
-        return List.of(runs);
+    /** How many runs a search in it may read. */
+    public int runsWith(int slot) {
+        return runsOf(slot).size();
     }
 
-    private List<Run> runsOf(int slot) {
-        return Arrays.stream(runs).filter(run -> !run.dropped().contains(slot)).toList();
+    private List<RangeCursor> ranges(int partition, long firstKey, long firstRank, long lastKey, int stepPages) {
+        GroupReader reader = new GroupReader(stepPages);
+        List<RangeCursor> cursors = new ArrayList<>();
+        for (RunFile file : runsOf(IndexKind.slotOf(partition))) {
+            cursors.add(new RangeCursor(file, reader, partition, firstKey, firstRank, lastKey));
+        }
+        return cursors;
+    }
+
+    private List<RunFile> runsOf(int slot) {
+        List<RunFile> files = new ArrayList<>();
+        for (Run run : runs) {
+            if (run.has(slot)) {
+                files.add(run.file());
+            }
+        }
+        return files;
     }
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * run's keys would take too much of the heap. Nothing has changed until {@link #finish} returns.
  */
 public final class NewRuns implements AutoCloseable {
-    /** With one more block's, they take 5 MiB. */
-    private static final int MOST_SORTED_ITEMS = 120_000;
+    /** With one more block's, and their sorted copy, they take 5 MiB. */
+    private static final int MOST_SORTED_ITEMS = 60_000;
 
     /** With one more slot's, they take 4 MiB. */
     private static final int MOST_KEYS = 400_000;

@@ -5,7 +5,10 @@ import dev.tallowpay.store.history.files.FinishedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** The end of a run's file, which has its pages, the first item of each, and its filter. The checksum is of the last two. */
+/**
+ * The end of a run's file, which has its pages, the first item of each, and up to format 8 a filter that only earlier releases
+ * use. The checksum is of the last two.
+ */
 record RunFooter(int pages, long keys, long filterBytes, int checksum) {
     /** A partition, a key and a rank. */
     static final int FENCE_BYTES = Short.BYTES + 2 * Long.BYTES;
@@ -19,11 +22,16 @@ record RunFooter(int pages, long keys, long filterBytes, int checksum) {
         if (footer.pages < 0
                 || footer.keys < 0
                 || footer.keys > size
-                || !RunFilter.isWhole(footer.filterBytes)
+                || footer.filterBytes < 0
                 || footer.fileBytes() != size) {
             throw new BadFileException(file.path(), "has a bad footer");
         }
         return footer;
+    }
+
+    /** Otherwise it has {@link VarintPage}s. */
+    boolean isPacked() {
+        return filterBytes == 0;
     }
 
     long fileBytes() {

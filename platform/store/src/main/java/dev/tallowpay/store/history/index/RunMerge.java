@@ -1,90 +1,77 @@
 package dev.tallowpay.store.history.index;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** Writes one run for several, without the slots that they have dropped. */
-public final class RunMerge {
-    private final Path folder;
-    private final List<Indexes.Run> inputs;
-    private final long filterBytes;
-    private volatile @Nullable RunFile written;
+/**
+ * Writes some slots of several runs as one. It sorts a few thousand of their items at a time, so an item costs the same
+ * however many runs there are.
+ *
+ * @param inputs the oldest first
+ */
+record RunMerge(List<Run> inputs, int firstSlot, int endSlot) {
+    /** About what an item takes in a page. */
+    private static final int ITEM_BYTES = 8;
 
-    RunMerge(Path folder, List<Indexes.Run> inputs, long filterBytes) {
-        this.folder = folder;
-        this.inputs = inputs;
-        this.filterBytes = filterBytes;
-    }
+    /** Sorting so many stays within the processor's cache. */
+    private static final int BATCH_ITEMS = 4_096;
 
-    /** For any thread. It also loads the new run, which would hold up the seals for as long as a start. */
-    public void write(BooleanSupplier abandoned) throws IOException {
-        if (folder.toFile().getUsableSpace() < 2 * new Indexes(inputs).fileBytes()) {
-            throw new IOException("a merge would take over half of the disk that is left");
-        }
-        List<RunScan> scans = new ArrayList<>();
-        for (Indexes.Run input : inputs) {
-            scans.add(input.file().scan(abandoned));
-        }
-        String name;
-        try (RunOutput out = new RunOutput(folder, filterBytes)) {
-            out.expectKeys(
-                    inputs.stream().mapToLong(run -> run.file().footer().keys()).sum());
-            MergedCursor items = new MergedCursor(scans);
-            while (enterNextPartition(scans)) {
-                copy(items, out);
-            }
-            name = out.finish();
-        }
-        written = RunFile.open(folder.resolve(name));
-    }
-
-    /** Whoever takes it holds it. */
-    RunFile written() {
-        return Objects.requireNonNull(written);
-    }
-
-    /** In place of taking what it may have written. */
-    void discard() {
-        if (written != null) {
-            written().release();
-        }
-    }
-
-    List<Indexes.Run> inputs() {
-        return inputs;
+    long bytes() {
+        return inputs.stream()
+                        .mapToLong(run -> run.file().pagesOf(firstSlot, endSlot))
+                        .sum()
+                * IndexPage.BYTES;
     }
 
     boolean reads(RunFile file) {
         return inputs.stream().anyMatch(input -> input.file().equals(file));
     }
 
-    /** False if there is none. */
-    private boolean enterNextPartition(List<RunScan> scans) throws IOException {
+    long serial() {
+        return inputs.getLast().serial();
+    }
+
+    void writeTo(RunOutput out, Chore.Progress progress) throws IOException {
+        out.expectKeys(
+                inputs.stream().mapToLong(run -> run.keysOf(firstSlot, endSlot)).sum());
+        List<RunScan> opened = new ArrayList<>();
+        for (Run input : inputs) {
+            if (input.hasAny(firstSlot, endSlot)) {
+                opened.add(new RunScan(input, firstSlot, endSlot));
+            }
+        }
+        RunScan[] scans = opened.toArray(RunScan[]::new);
+        ItemSorter sorter = new ItemSorter();
+        ItemBatch items = new ItemBatch();
+        while (gather(scans, items)) {
+            out.add(sorter.sort(items));
+            progress.made((long) items.count * ITEM_BYTES);
+        }
+    }
+
+    /** The next items, of one partition. False if none is left. */
+    private static boolean gather(RunScan[] scans, ItemBatch items) throws IOException {
         int partition = RunScan.NO_PARTITION;
         for (RunScan scan : scans) {
-            partition = Math.min(partition, scan.nextPartition());
+            partition = Math.min(partition, scan.partition());
         }
         if (partition == RunScan.NO_PARTITION) {
             return false;
         }
-        for (int i = 0; i < scans.size(); i++) {
-            RunScan scan = scans.get(i);
-            scan.enter(partition);
-            if (inputs.get(i).dropped().contains(IndexKind.slotOf(partition))) {
-                while (scan.next()) {}
+        long key = -1;
+        long rank = Long.MAX_VALUE;
+        for (RunScan scan : scans) {
+            ItemBatch beyond = scan.takeInHand(partition, BATCH_ITEMS / scans.length);
+            if (beyond.partition == partition && !beyond.isAfter(0, key, rank)) {
+                key = beyond.keys[0];
+                rank = beyond.ranks[0];
             }
         }
-        return true;
-    }
-
-    private static void copy(MergedCursor items, RunOutput out) throws IOException {
-        while (items.next()) {
-            out.add(items.partition, items.key, items.rank, items.value);
+        items.begin(partition);
+        for (RunScan scan : scans) {
+            scan.moveTo(items, key, rank);
         }
+        return true;
     }
 }

@@ -4,53 +4,60 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.history.files.DraftFile;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the file of a run, from items in their order. For one thread. Closing it before it is finished deletes it. */
 public final class RunOutput implements AutoCloseable {
-    private static final int STEP_BYTES = 64 << 10;
-
     private final DraftFile out;
-    private final long filterBytes;
-    private final PageWriter page = new PageWriter();
+    private final @Nullable RunFilter filter;
+    private final Consumer<ItemBatch> keySink;
+    private final PageWriter page;
     private final ByteString.Output fences = ByteString.newOutput();
     private final DataOutputStream fence = new DataOutputStream(fences);
+    private boolean pageBegun;
     private int pages;
     private long keys;
-    private boolean inKeys;
-    private @Nullable RunFilter filter;
 
-    /** The keys that the filter lacks: all, for as long as its size is not known. */
-    private long[] hashes = new long[128];
-
-    private int hashCount;
-
-    /** The filter gets about so many bytes at most. */
-    RunOutput(Path folder, long filterBytes) throws IOException {
+    /**
+     * @param filter makes it a run of the formats up to 8
+     * @param keySink is shown the items of {@link IndexKind#KEYS}
+     */
+    RunOutput(Path folder, @Nullable RunFilter filter, Consumer<ItemBatch> keySink) throws IOException {
         out = new DraftFile(folder);
-        this.filterBytes = filterBytes;
+        this.filter = filter;
+        this.keySink = keySink;
+        page = filter == null ? new PackedPageWriter() : new VarintPageWriter();
     }
 
-    /** Told before the first item, this spares it the memory for all keys. */
-    RunFilter expectKeys(long most) {
-        filter = new RunFilter(RunFilter.bytesFor(most, filterBytes));
-        return filter;
-    }
-
-    void add(int partition, long key, long rank, long value) throws IOException {
-        if (!page.continuesWith(partition)) {
-            beginGroup(partition, key, rank);
+    void expectKeys(long about) {
+        if (filter != null) {
+            filter.expectKeys(about);
         }
-        page.add(key, rank, value);
-        if (inKeys) {
-            addKey(key);
+    }
+
+    void add(ItemBatch items) throws IOException {
+        for (int next = 0; next < items.count; ) {
+            if (!pageBegun) {
+                fence.writeShort(items.partition);
+                fence.writeLong(items.keys[next]);
+                fence.writeLong(items.ranks[next]);
+                pageBegun = true;
+            }
+            next = page.add(items, next);
+            if (next < items.count) {
+                endPage();
+            }
+        }
+        if (items.count > 0 && IndexKind.of(items.partition) == IndexKind.KEYS) {
+            keys += items.count;
+            keySink.accept(items);
+            if (filter != null) {
+                filter.add(items);
+            }
         }
     }
 
@@ -58,17 +65,23 @@ public final class RunOutput implements AutoCloseable {
         return keys;
     }
 
+    boolean isEmpty() {
+        return pages == 0 && !pageBegun;
+    }
+
     /** Returns its name. */
     String finish() throws IOException {
-        if (!page.isEmpty()) {
-            out.write(page.finish(pages++));
+        if (pageBegun) {
+            endPage();
         }
-        RunFilter whole = filter == null ? expectKeys(keys) : filter;
-        whole.addAll(hashes, hashCount);
-        List<MemorySegment> tail = new ArrayList<>();
-        fences.toByteString().asReadOnlyByteBufferList().forEach(part -> tail.add(MemorySegment.ofBuffer(part)));
-        tail.add(whole.memory());
-        out.write(new RunFooter(pages, keys, whole.memory().byteSize(), write(tail)).toBytes());
+        CRC32C checksum = new CRC32C();
+        Bloom.Sink tail = (step, count) -> {
+            checksum.update(step, 0, count);
+            out.write(step, 0, count);
+        };
+        tail.write(fences.toByteString().toByteArray(), fences.size());
+        long filterBytes = filter == null ? 0 : filter.writeTo(tail);
+        out.write(new RunFooter(pages, keys, filterBytes, (int) checksum.getValue()).toBytes());
         return DraftFile.nameOf(out.finish(Indexes.SUFFIX), Indexes.SUFFIX);
     }
 
@@ -76,53 +89,16 @@ public final class RunOutput implements AutoCloseable {
     public void close() throws IOException {
         try (out) {
             if (filter != null) {
-                filter.free();
+                filter.close();
             }
         }
     }
 
-    private void beginGroup(int partition, long key, long rank) throws IOException {
-        if (page.isFull()) {
-            out.write(page.finish(pages++));
-            page.clear();
-        }
-        if (page.isEmpty()) {
-            fence.writeShort(partition);
-            fence.writeLong(key);
-            fence.writeLong(rank);
-        }
-        page.beginGroup(partition);
-        inKeys = IndexKind.of(partition) == IndexKind.KEYS;
-    }
-
-    private void addKey(long key) {
-        if (hashCount == hashes.length) {
-            makeRoomForKeys();
-        }
-        hashes[hashCount++] = key;
-        keys++;
-    }
-
-    private void makeRoomForKeys() {
-        if (filter == null) {
-            hashes = Arrays.copyOf(hashes, 4 * hashCount);
-        } else {
-            filter.addAll(hashes, hashCount);
-            hashCount = 0;
-        }
-    }
-
-    private int write(List<MemorySegment> parts) throws IOException {
-        CRC32C checksum = new CRC32C();
-        byte[] step = new byte[STEP_BYTES];
-        for (MemorySegment part : parts) {
-            for (long at = 0; at < part.byteSize(); at += STEP_BYTES) {
-                int count = (int) Math.min(STEP_BYTES, part.byteSize() - at);
-                MemorySegment.copy(part, ValueLayout.JAVA_BYTE, at, step, 0, count);
-                checksum.update(step, 0, count);
-                out.write(step, 0, count);
-            }
-        }
-        return (int) checksum.getValue();
+    private void endPage() throws IOException {
+        byte[] bytes = page.finish();
+        ByteBuffer.wrap(bytes).putInt(IndexPage.END, IndexPage.checksum(bytes, 0, pages++));
+        out.write(bytes, 0, IndexPage.BYTES);
+        page.clear();
+        pageBegun = false;
     }
 }

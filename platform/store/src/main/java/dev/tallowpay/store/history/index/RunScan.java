@@ -1,77 +1,63 @@
 package dev.tallowpay.store.history.index;
 
-import dev.tallowpay.store.history.files.FinishedFile;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.function.BooleanSupplier;
 
-/** Reads a whole run for a merge. As a cursor it covers one partition at a time. */
-final class RunScan extends ItemCursor {
+/** Reads some slots of a run for a merge, and leaves out those that it has dropped. */
+final class RunScan {
     static final int NO_PARTITION = Integer.MAX_VALUE;
 
-    private static final int STEP_PAGES = 32;
+    private static final int STEP_PAGES = 8;
 
-    private final FinishedFile file;
-    private final int pages;
-    private final BooleanSupplier abandoned;
-    private final byte[] read;
+    private final Run run;
+    private final int firstSlot;
+    private final int endSlot;
+    private final GroupReader reader;
+    private final ItemBatch inHand = new ItemBatch();
 
-    /** It stands on the item that this cursor comes to next. */
-    private final IndexPage ahead = new IndexPage();
+    /** The first that is not yet in hand. */
+    private final ItemBatch group;
 
-    private int nextPage;
-
-    RunScan(FinishedFile file, int pages, BooleanSupplier abandoned) throws IOException {
-        this.file = file;
-        this.pages = pages;
-        this.abandoned = abandoned;
-        read = new byte[Math.min(pages, STEP_PAGES) * IndexPage.BYTES];
-        turnPage();
+    RunScan(Run run, int firstSlot, int endSlot) throws IOException {
+        this.run = run;
+        this.firstSlot = firstSlot;
+        this.endSlot = endSlot;
+        reader = new GroupReader(STEP_PAGES)
+                .open(run.file(), IndexKind.PLACES.partition(firstSlot), IndexKind.PLACES.partition(endSlot) - 1);
+        group = reader.group;
+        nextGroup();
     }
 
-    /** Of the first item that is not yet read. */
-    int nextPartition() {
-        return ahead.partition;
+    /** Of its next item. */
+    int partition() {
+        return inHand.count > 0 ? inHand.partition : group.partition;
     }
 
-    /** All earlier ones must have been read. */
-    void enter(int next) {
-        partition = next;
+    /** Until it has so many of that partition, or all. It must have none of an earlier one. Returns the group that follows. */
+    ItemBatch takeInHand(int partition, int items) throws IOException {
+        inHand.partition = partition;
+        while (group.partition == partition && inHand.count < items) {
+            inHand.add(group, 0, group.count);
+            nextGroup();
+        }
+        return group;
     }
 
-    @Override
-    public boolean next() throws IOException {
-        IndexPage page = ahead;
-        if (page.partition != partition) {
-            return false;
-        }
-        key = page.key;
-        rank = page.rank;
-        value = page.value;
-        if (!page.next()) {
-            turnPage();
-        }
-        return true;
+    /** Gives up the items in hand as far as this key and rank. */
+    void moveTo(ItemBatch items, long key, long rank) {
+        int until = inHand.firstAfter(0, key, rank);
+        items.add(inHand, 0, until);
+        int end = inHand.count;
+        inHand.count = 0;
+        inHand.add(inHand, until, end);
     }
 
-    /** No page is empty. */
-    private void turnPage() throws IOException {
-        if (nextPage == pages) {
-            ahead.partition = NO_PARTITION;
-            return;
+    private void nextGroup() throws IOException {
+        while (reader.next() && IndexKind.slotOf(group.partition) < endSlot) {
+            int slot = IndexKind.slotOf(group.partition);
+            if (slot >= firstSlot && run.has(slot)) {
+                return;
+            }
         }
-        if (abandoned.getAsBoolean()) {
-            throw new InterruptedIOException("the history is closing");
-        }
-        if (nextPage % STEP_PAGES == 0) {
-            file.read(
-                    (long) nextPage * IndexPage.BYTES,
-                    read,
-                    0,
-                    Math.min(STEP_PAGES, pages - nextPage) * IndexPage.BYTES);
-        }
-        ahead.open(read, nextPage % STEP_PAGES * IndexPage.BYTES, nextPage, file.path())
-                .next();
-        nextPage++;
+        group.begin(NO_PARTITION);
     }
 }

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +26,7 @@ class RunFileTest {
 
     /** From keys that fill several pages, to partitions of one item. */
     @ParameterizedTest
-    @CsvSource({"4, 1, 20", "4, 6, 62", "4, 64, 62", "40, 40, 3", "16000, 64, 62"})
+    @CsvSource({"4, 1, 20", "4, 6, 62", "4, 64, 62", "40, 40, 3", "16000, 64, 62", "8, 9, 9", "4, 12, 0"})
     void aSearchFindsWhatASortedSetDoes(int partitions, int keyBits, int rankBits, @TempDir Path folder)
             throws IOException {
         Random random = new Random(1);
@@ -39,12 +42,23 @@ class RunFileTest {
             }
         }
 
-        RunFile run = RunFile.open(folder.resolve(write(stored, folder)));
+        check(stored, sought, folder, null);
+        check(stored, sought, folder, new RunFilter(0));
+    }
+
+    private static void check(NavigableSet<Item> stored, List<Item> sought, Path folder, @Nullable RunFilter filter)
+            throws IOException {
+        RunFile run = RunFile.open(folder.resolve(write(stored, folder, filter)));
         try {
-            assertThat(itemsOf(run.range(0, 0, 0, Short.MAX_VALUE, -1, 3))).isEqualTo(List.copyOf(stored));
+            List<Item> all = new ArrayList<>();
+            for (int partition = 0; partition <= stored.last().partition; partition++) {
+                all.addAll(itemsOf(new RangeCursor(run, new GroupReader(3), partition, 0, 0, -1)));
+            }
+            assertThat(all).isEqualTo(List.copyOf(stored));
+            GroupReader reader = new GroupReader(2);
             for (Item first : sought) {
                 Item last = new Item(first.partition, first.key, Long.MAX_VALUE, 0);
-                assertThat(itemsOf(run.range(first.partition, first.key, first.rank, last.partition, last.key, 2)))
+                assertThat(itemsOf(new RangeCursor(run, reader, first.partition, first.key, first.rank, last.key)))
                         .isEqualTo(List.copyOf(stored.subSet(first, last)));
             }
         } finally {
@@ -52,11 +66,15 @@ class RunFileTest {
         }
     }
 
-    private static String write(Collection<Item> items, Path folder) throws IOException {
-        try (RunOutput out = new RunOutput(folder, 0)) {
-            for (Item item : items) {
-                out.add(item.partition, item.key, item.rank, item.value);
-            }
+    private static String write(Collection<Item> sorted, Path folder, @Nullable RunFilter filter) throws IOException {
+        List<Item> shuffled = new ArrayList<>(sorted);
+        Collections.shuffle(shuffled, new Random(1));
+        NewItems items = new NewItems();
+        for (Item item : shuffled) {
+            items.add(IndexKind.of(item.partition), IndexKind.slotOf(item.partition), item.key, item.rank, item.value);
+        }
+        try (RunOutput out = new RunOutput(folder, filter, _ -> {})) {
+            items.writeTo(out);
             return out.finish();
         }
     }

@@ -24,7 +24,10 @@ final class FlushSchedule {
     private static final long BUSY_BYTES = 8 << 20;
 
     /** A flush in the middle of a seal writes that segment twice, so it is worth being a little early. */
-    private static final double SHARE_BETWEEN_SEALS = 0.9;
+    private static final double SHARE_BETWEEN_SEALS = 0.95;
+
+    /** A flush also writes the open segment, which is smallest when a seal has just ended. */
+    private static final double SHARE_AS_A_SEAL_ENDS = 0.8;
 
     /** Several times what flushing a byte of commands takes. */
     private static final long PAUSE_NANOS_PER_BYTE = 20;
@@ -38,6 +41,7 @@ final class FlushSchedule {
     private long bytes;
     private long applyingNanos;
     private double share;
+    private boolean wasSealing;
 
     /** @param mostBytes of commands between two flushes */
     FlushSchedule(long mostBytes, RandomGenerator random, long now) {
@@ -60,10 +64,13 @@ final class FlushSchedule {
 
     /** @param fullness of the memory for changes */
     boolean isDue(double fullness, boolean betweenSeals, long now) {
-        return fullness >= share
-                || bytes >= share * mostBytes * (betweenSeals ? SHARE_BETWEEN_SEALS : 1)
-                || (bytes >= BUSY_BYTES && applyingNanos >= share * MOST_APPLYING_NANOS)
-                || now - beganNanos >= (bytes < BUSY_BYTES ? QUIET_NANOS : share * BUSY_NANOS);
+        boolean sealHasEnded = betweenSeals && wasSealing;
+        wasSealing = !betweenSeals;
+        double due = share * (sealHasEnded ? SHARE_AS_A_SEAL_ENDS : betweenSeals ? SHARE_BETWEEN_SEALS : 1);
+        return fullness >= due
+                || bytes >= due * mostBytes
+                || (bytes >= BUSY_BYTES && applyingNanos >= due * MOST_APPLYING_NANOS)
+                || now - beganNanos >= (bytes < BUSY_BYTES ? QUIET_NANOS : due * BUSY_NANOS);
     }
 
     /** Whether applying must wait for the flush under way. */

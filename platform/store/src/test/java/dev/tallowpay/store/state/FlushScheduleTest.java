@@ -46,6 +46,21 @@ class FlushScheduleTest {
         assertThat(schedule.isDue(0, false, 0)).isTrue();
     }
 
+    /** Of every 16 MiB of commands, the first 3 are applied while the segment before them is sealed. */
+    @Test
+    void aBusyShardFlushesJustAfterASeal() {
+        LongSummaryStatistics openMebibytes = new LongSummaryStatistics();
+        for (long applied = 1; openMebibytes.getCount() < 200; applied++) {
+            schedule.applied(MIB, 0);
+            if (schedule.isDue(0, applied % 16 >= 3, 0)) {
+                schedule.began(0);
+                openMebibytes.accept(applied % 16);
+            }
+        }
+
+        assertThat(openMebibytes.getAverage()).isBetween(3.0, 5.0);
+    }
+
     @Test
     void memoryThatFillsForcesAFlush() {
         assertThat(millisBetweenFlushes(0, 0.01).getMax()).isBetween(90L, 100L);

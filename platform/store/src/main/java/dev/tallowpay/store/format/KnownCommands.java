@@ -82,6 +82,9 @@ public final class KnownCommands {
     /** From this one on, each pledge has a name, and an operator's fees count against its floor until they are returned. */
     public static final int NAMED_PLEDGE_FORMAT = 9;
 
+    /** From this one on, a segment's blocks are packed. */
+    public static final int PACKED_BLOCKS_FORMAT = 9;
+
     /** From this one on, a command can have a list of numbers. Earlier replicas took it for a field of another type. */
     private static final int PACKED_FORMAT = 8;
 

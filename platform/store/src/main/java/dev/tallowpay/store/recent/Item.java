@@ -30,7 +30,12 @@ record Item(byte[] page, int at) {
     }
 
     static int sizeAt(ByteBuffer items, int at) {
-        return OWNER_AT + items.getInt(at) + items.getInt(at + OWNER_BYTES_AT);
+        return sizeOf(items.getLong(at));
+    }
+
+    /** By its first eight bytes. */
+    static int sizeOf(long lengths) {
+        return OWNER_AT + (int) (lengths >>> Integer.SIZE) + (int) lengths;
     }
 
     static long sequenceAt(ByteBuffer items, int at) {

@@ -1,24 +1,32 @@
 package dev.tallowpay.store.recent;
 
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.table.HugePages;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Items end to end, in pages outside the heap that are used again. Addresses rise. What is written never changes until it is cleared. */
 final class ItemPages {
-    private static final int PAGE_BYTES = 128 * 1024;
+    private static final int PAGE_BITS = 17;
+    private static final int PAGE_BYTES = 1 << PAGE_BITS;
     private static final int STAGED_BYTES = 8 * 1024;
-    private static final int LINE_BYTES = 64;
-    private static final int USUAL_LINES = 4;
+
+    /** So large a block is one huge page of the kernel's, which is quicker to read at random. */
+    private static final int PAGES_OF_A_BLOCK = 16;
 
     /** An item that is longer than a page has an array to itself. */
-    private final List<ByteBuffer> pages = new ArrayList<>();
+    private record Page(MemorySegment memory, ByteBuffer items) {
+        Page(MemorySegment memory) {
+            this(memory, memory.asByteBuffer());
+        }
+    }
 
-    private final List<ByteBuffer> spare = new ArrayList<>();
+    private final List<Page> pages = new ArrayList<>();
+    private final List<Page> spare = new ArrayList<>();
 
     private final Arena memory;
     private final CRC32C checksum = new CRC32C();
@@ -31,10 +39,6 @@ final class ItemPages {
 
     /** Of the last page. */
     private int room;
-
-    /** Keeps the compiler from dropping a prefetch. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetched;
 
     ItemPages(Arena memory) {
         this.memory = memory;
@@ -58,15 +62,15 @@ final class ItemPages {
         staged = bytes > staged.length ? new byte[bytes] : staged;
         if (bytes > room) {
             nextAddress = pages.size() * PAGE_BYTES;
-            pages.add(bytes > PAGE_BYTES ? ByteBuffer.allocate(bytes) : emptyPage());
-            room = pages.getLast().capacity();
+            pages.add(bytes > PAGE_BYTES ? new Page(MemorySegment.ofArray(new byte[bytes])) : emptyPage());
+            room = pages.getLast().items.capacity();
         }
     }
 
     /** After this, reading changes nothing. Call it before another thread reads. */
     void settle() {
         if (stagedBytes > 0) {
-            pages.getLast().put(staged, 0, stagedBytes);
+            pages.getLast().items.put(staged, 0, stagedBytes);
             checksum.update(staged, 0, stagedBytes);
             stagedBytes = 0;
         }
@@ -80,7 +84,7 @@ final class ItemPages {
 
     private ByteBuffer pageOf(int address) {
         settle();
-        return pages.get(address / PAGE_BYTES);
+        return pages.get(address / PAGE_BYTES).items;
     }
 
     Item at(int address) {
@@ -100,10 +104,18 @@ final class ItemPages {
         return Item.ownerAt(pageOf(address), address % PAGE_BYTES);
     }
 
-    private ByteBuffer emptyPage() {
-        return spare.isEmpty()
-                ? memory.allocate(PAGE_BYTES).asByteBuffer()
-                : spare.removeLast().clear();
+    /** A quiet shard takes only single pages. */
+    private Page emptyPage() {
+        if (spare.isEmpty()) {
+            int count = pages.size() < PAGES_OF_A_BLOCK ? 1 : PAGES_OF_A_BLOCK;
+            MemorySegment block = HugePages.allocate(memory, (long) count * PAGE_BYTES);
+            for (int from = 0; from < count * PAGE_BYTES; from += PAGE_BYTES) {
+                spare.add(new Page(block.asSlice(from, PAGE_BYTES)));
+            }
+        }
+        Page page = spare.removeLast();
+        page.items.clear();
+        return page;
     }
 
     /** Above the address of every item so far, and not above that of any later one. */
@@ -112,7 +124,7 @@ final class ItemPages {
         return pages.isEmpty()
                 ? 0
                 : (pages.size() - 1) * PAGE_BYTES
-                        + Math.min(PAGE_BYTES, pages.getLast().position());
+                        + Math.min(PAGE_BYTES, pages.getLast().items.position());
     }
 
     /** The address of the first item since an earlier {@link #end}. There must be one. */
@@ -131,39 +143,32 @@ final class ItemPages {
         settle();
         List<ByteBuffer> stretches = new ArrayList<>();
         int from = address % PAGE_BYTES;
-        for (ByteBuffer page : pages.subList(address / PAGE_BYTES, pages.size())) {
-            stretches.add(page.slice(from, page.position() - from));
+        for (Page page : pages.subList(address / PAGE_BYTES, pages.size())) {
+            stretches.add(page.items.slice(from, page.items.position() - from));
             from = 0;
         }
         return stretches;
     }
 
     void clear() {
-        pages.stream().filter(page -> page.capacity() == PAGE_BYTES).forEach(spare::add);
+        pages.stream().filter(page -> page.memory.isNative()).forEach(spare::add);
         pages.clear();
         stagedBytes = 0;
         room = 0;
         checksum.reset();
     }
 
-    int sizeAt(int address) {
-        return Item.sizeAt(pageOf(address), address % PAGE_BYTES);
-    }
-
-    void copy(int address, byte[] target, int at, int bytes) {
-        pageOf(address).get(address % PAGE_BYTES, target, at, bytes);
-    }
-
-    /** So that their misses of the processor's cache overlap. */
-    void prefetch(IntBuffer addresses, int from, int until) {
-        long sum = 0;
-        for (int i = from; i < until; i++) {
-            int address = addresses.get(i);
-            ByteBuffer page = pageOf(address);
-            for (int line = 0; line < USUAL_LINES; line++) {
-                sum += page.get((address + line * LINE_BYTES) & (PAGE_BYTES - 1));
-            }
+    /** Only once it is settled. Returns its size, and copies it only if the array has that room. */
+    int copy(int address, byte[] target, int at) {
+        ByteBuffer page = pages.get(address >>> PAGE_BITS).items;
+        int bytes = Item.sizeAt(page, address & (PAGE_BYTES - 1));
+        if (bytes <= target.length - at) {
+            page.get(address & (PAGE_BYTES - 1), target, at, bytes);
         }
-        prefetched = sum;
+        return bytes;
+    }
+
+    void prefetch(int address, Prefetcher prefetcher) {
+        prefetcher.add(pages.get(address >>> PAGE_BITS).memory, address & (PAGE_BYTES - 1));
     }
 }

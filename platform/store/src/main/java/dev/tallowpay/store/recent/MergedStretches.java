@@ -27,8 +27,14 @@ record MergedStretches(ItemPages pages, List<IntBuffer> stretches) implements Sl
     public void giveInOrder(Taker taker) throws IOException {
         PriorityQueue<Head> heads = new PriorityQueue<>(MergedStretches::compare);
         stretches.forEach(stretch -> heads.add(headOf(stretch, 0)));
+        Span subject = null;
         for (Head head = heads.poll(); head != null; head = after(head, heads)) {
-            taker.take(head.subject, head.item.sequence(), head.item.message());
+            if (subject == null || !subject.hasBytesOf(head.subject)) {
+                subject = head.subject;
+                taker.owner(subject);
+            }
+            Span message = head.item.message();
+            taker.take(head.item.sequence(), message.array(), message.offset(), message.offset() + message.length());
         }
     }
 

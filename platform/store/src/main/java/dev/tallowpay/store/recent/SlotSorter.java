@@ -14,11 +14,12 @@ import java.util.List;
  * owner may have made the whole segment. The stretches of such a slot are then merged where they lie.
  */
 final class SlotSorter {
-    private static final int STRETCH_BYTES = 512 << 10;
-    private static final int PREFETCHED_ITEMS = 64;
+    /** A merchant with a tenth of the sales needs 1 MiB. No byte of a segment depends on it. */
+    private static final int STRETCH_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 256, 512 << 10, 2 << 20);
 
     private final ItemPages pages;
     private final SlotHistory stretch = new SlotHistory();
+    private final Prefetcher prefetcher = new Prefetcher();
     private byte[] gathered = {};
 
     SlotSorter(ItemPages pages) {
@@ -27,6 +28,7 @@ final class SlotSorter {
 
     /** It may reorder the addresses, but not those of one owner's entries, or of its keys. The result is good until the next call. */
     SlotItems sort(IntBuffer addresses) {
+        pages.settle();
         if (gather(addresses) == addresses.capacity()) {
             return stretch;
         }
@@ -45,14 +47,15 @@ final class SlotSorter {
     private int gather(IntBuffer addresses) {
         int count = 0;
         for (int at = 0; count < addresses.capacity() && at < STRETCH_BYTES; count++) {
-            if (count % PREFETCHED_ITEMS == 0) {
-                pages.prefetch(addresses, count, Math.min(addresses.capacity(), count + PREFETCHED_ITEMS));
+            if (count % Prefetcher.MOST_ITEMS == 0) {
+                prefetch(addresses, count);
             }
-            int bytes = pages.sizeAt(addresses.get(count));
+            int address = addresses.get(count);
+            int bytes = pages.copy(address, gathered, at);
             if (at + bytes > gathered.length) {
                 gathered = Arrays.copyOf(gathered, at + bytes + at / 2);
+                pages.copy(address, gathered, at);
             }
-            pages.copy(addresses.get(count), gathered, at, bytes);
             at += bytes;
         }
         stretch.reset(gathered, count);
@@ -64,5 +67,13 @@ final class SlotSorter {
             at = message.offset() + message.length();
         }
         return count;
+    }
+
+    private void prefetch(IntBuffer addresses, int from) {
+        int until = Math.min(addresses.capacity(), from + Prefetcher.MOST_ITEMS);
+        for (int i = from; i < until; i++) {
+            pages.prefetch(addresses.get(i), prefetcher);
+        }
+        prefetcher.run();
     }
 }

@@ -1,39 +1,41 @@
 package dev.tallowpay.store.history;
 
-import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.OwnerHistory;
-import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.state.Build;
-import dev.tallowpay.store.table.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** A slot's items as messages. */
 public final class Owners {
     private Owners() {}
 
     public static List<OwnerHistory> of(SlotItems slot) {
-        Map<String, OwnerHistory.Builder> owners = new LinkedHashMap<>();
+        List<OwnerHistory.Builder> owners = new ArrayList<>();
         try {
-            slot.giveInOrder((name, sequence, message) -> {
-                OwnerHistory.Builder owner = owners.computeIfAbsent(
-                        name.text(),
-                        subject -> OwnerHistory.newBuilder()
-                                .setOwner(Build.party(subject))
-                                .setFirstSequence(sequence));
-                if (sequence == 0) {
-                    owner.addKeys(Records.parse(SettledKey.parser(), message));
-                } else {
-                    owner.addEntries(Records.parse(Entry.parser(), message));
+            slot.giveInOrder(new SlotItems.Taker() {
+                @Override
+                public void owner(Span subject) {
+                    owners.add(OwnerHistory.newBuilder().setOwner(Build.party(subject.text())));
+                }
+
+                @Override
+                public void take(long sequence, byte[] bytes, int from, int until) throws IOException {
+                    OwnerHistory.Builder owner = owners.getLast();
+                    if (sequence == 0) {
+                        owner.addKeysBuilder().mergeFrom(bytes, from, until - from);
+                    } else {
+                        owner.setFirstSequence(sequence - owner.getEntriesCount());
+                        owner.addEntriesBuilder().mergeFrom(bytes, from, until - from);
+                    }
                 }
             });
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return owners.values().stream().map(OwnerHistory.Builder::build).toList();
+        return owners.stream().map(OwnerHistory.Builder::build).toList();
     }
 }

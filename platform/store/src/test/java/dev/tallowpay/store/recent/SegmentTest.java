@@ -84,7 +84,7 @@ class SegmentTest {
                 .toList();
         Segment segment = new Segment(Arena.ofAuto(), new Hasher(0x5DEECE66D1234567L));
         Map<Party, OwnerHistory.Builder> owners = new HashMap<>();
-        for (int n = 0; n < 30_000; n++) {
+        for (int n = 0; n < 90_000; n++) {
             Party shopper = shoppers.get(random.nextBoolean() ? 0 : random.nextInt(shoppers.size()));
             OwnerHistory.Builder own = owners.computeIfAbsent(
                     shopper, _ -> OwnerHistory.newBuilder().setOwner(shopper).setFirstSequence(1));
@@ -108,8 +108,17 @@ class SegmentTest {
 
     private static List<String> spelled(SlotItems items) throws IOException {
         List<String> all = new ArrayList<>();
-        items.giveInOrder((subject, sequence, message) ->
-                all.add(subject.text() + " " + sequence + " " + Arrays.hashCode(message.toByteArray())));
+        items.giveInOrder(new SlotItems.Taker() {
+            @Override
+            public void owner(Span subject) {
+                all.add(subject.text());
+            }
+
+            @Override
+            public void take(long sequence, byte[] bytes, int from, int until) {
+                all.add(sequence + " " + Arrays.hashCode(Arrays.copyOfRange(bytes, from, until)));
+            }
+        });
         return all;
     }
 

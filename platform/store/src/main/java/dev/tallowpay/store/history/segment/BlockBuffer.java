@@ -43,6 +43,13 @@ final class BlockBuffer {
         size += until - from;
     }
 
+    /** At most 16 bytes, though the source must have all 16. */
+    void copyShort(byte[] source, int from, int length) {
+        LONG.set(bytes, size, (long) LONG.get(source, from));
+        LONG.set(bytes, size + Long.BYTES, (long) LONG.get(source, from + Long.BYTES));
+        size += length;
+    }
+
     /** Its length, and then the bytes. */
     void copyCounted(byte[] source, int from, int until) {
         varint(until - from);

@@ -1,6 +1,12 @@
 package dev.tallowpay.store.history.segment;
 
 import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
+import static dev.tallowpay.store.history.segment.Wire.afterContents;
+import static dev.tallowpay.store.history.segment.Wire.afterNumber;
+import static dev.tallowpay.store.history.segment.Wire.contents;
+import static dev.tallowpay.store.history.segment.Wire.hasContents;
+import static dev.tallowpay.store.history.segment.Wire.hasNumber;
+import static dev.tallowpay.store.history.segment.Wire.number;
 
 import dev.tallowpay.store.api.CheckoutFingerprints;
 import dev.tallowpay.store.api.Names;
@@ -19,8 +25,6 @@ final class EntryPacker {
     private final WordTable words;
     private final BlockBuffer out;
     private final CheckoutFingerprints fingerprints = new CheckoutFingerprints();
-    private final WireFields outer = new WireFields(new byte[0], 0, 0);
-    private final WireFields inner = new WireFields(new byte[0], 0, 0);
 
     /** Of the entry under way. */
     private int role;
@@ -58,7 +62,7 @@ final class EntryPacker {
                 return UNFIT;
             }
             head |= Heads.SERIAL;
-            out.copy(entry.bytes, entry.serialAt, entry.serialAt + Names.SERIAL_BYTES);
+            out.copyShort(entry.bytes, entry.serialAt, Names.SERIAL_BYTES);
         }
         out.varint(encodeZigZag64(entry.timeMs - baseMs));
         if (!packParty(entry) || !packLines(entry)) {
@@ -97,20 +101,25 @@ final class EntryPacker {
     }
 
     private boolean packParty(EntryFields entry) {
-        WireFields party = inner;
-        party.reset(entry.bytes, entry.partyAt, entry.partyEnd);
-        role = party.next() ? party.number : 0;
-        int id = role == 0 ? party.until : party.from;
-        words.pack(entry.bytes, id, party.until - id, role, out);
+        byte[] bytes = entry.bytes;
+        if (entry.partyAt == entry.partyEnd) {
+            role = 0;
+            mayDeriveFingerprint = false;
+            words.pack(bytes, 0, 0, role, out);
+            return entry.afterTime == entry.partyEnd;
+        }
+        role = bytes[entry.partyAt] >> 3;
+        int id = contents(bytes, entry.partyAt);
+        words.pack(bytes, id, entry.partyEnd - id, role, out);
         // The fingerprint of an offered checkout is that of its offer.
-        mayDeriveFingerprint = role == Party.MERCHANT_FIELD_NUMBER
+        mayDeriveFingerprint = entry.keyAt < entry.keyEnd
+                && role == Party.MERCHANT_FIELD_NUMBER
                 && entry.kind == Entry.Kind.ORDER_VALUE
-                && entry.keyAt < entry.keyEnd
                 && entry.afterTransit == entry.end;
         if (mayDeriveFingerprint) {
-            fingerprints.begin(entry.bytes, id, party.until);
+            fingerprints.begin(bytes, id, entry.partyEnd);
         }
-        return role == 0 ? entry.afterTime == entry.partyEnd : party.isAtEnd();
+        return afterContents(bytes, entry.partyAt) == entry.partyEnd;
     }
 
     private boolean packLines(EntryFields entry) {
@@ -118,58 +127,78 @@ final class EntryPacker {
             out.varint(entry.lines - Heads.LINES);
         }
         total = 0;
-        WireFields line = inner;
-        for (outer.reset(entry.bytes, entry.serialEnd, entry.afterLines); outer.next(); ) {
-            line.reset(entry.bytes, outer.from, outer.until);
-            int sku = line.contentsOf(OrderLine.SKU_FIELD_NUMBER);
-            int skuEnd = line.until;
-            int quantity = (int) line.numberOf(OrderLine.QUANTITY_FIELD_NUMBER);
-            long price = line.numberOf(OrderLine.PRICE_FIELD_NUMBER);
-            if (!line.isAtEnd()) {
+        byte[] bytes = entry.bytes;
+        for (int at = entry.serialEnd; at < entry.afterLines; ) {
+            int end = afterContents(bytes, at);
+            at = contents(bytes, at);
+            int sku = at;
+            if (hasContents(bytes, at, end, OrderLine.SKU_FIELD_NUMBER)) {
+                sku = contents(bytes, at);
+                at = afterContents(bytes, at);
+            }
+            int skuEnd = at;
+            int quantity = 0;
+            if (hasNumber(bytes, at, end, OrderLine.QUANTITY_FIELD_NUMBER)) {
+                quantity = (int) number(bytes, at);
+                at = afterNumber(bytes, at);
+            }
+            long price = 0;
+            if (hasNumber(bytes, at, end, OrderLine.PRICE_FIELD_NUMBER)) {
+                price = number(bytes, at);
+                at = afterNumber(bytes, at);
+            }
+            if (at != end) {
                 return false;
             }
-            words.pack(entry.bytes, sku, skuEnd - sku, quantity, out);
+            words.pack(bytes, sku, skuEnd - sku, quantity, out);
             out.varint(price);
             total += quantity * price;
             if (mayDeriveFingerprint) {
-                fingerprints.addItem(entry.bytes, sku, skuEnd, quantity);
+                fingerprints.addItem(bytes, sku, skuEnd, quantity);
             }
         }
         return true;
     }
 
     private boolean packKey(EntryFields entry) {
-        WireFields key = outer;
-        key.reset(entry.bytes, entry.keyAt, entry.keyEnd);
+        byte[] bytes = entry.bytes;
         int headAt = out.begin();
-        int text = packText(key, Key.TEXT_FIELD_NUMBER);
-        int fingerprint = key.contentsOf(Key.FINGERPRINT_FIELD_NUMBER);
-        int fingerprintBytes = key.until - fingerprint;
-        int requestId = packText(key, Key.REQUEST_ID_FIELD_NUMBER);
+        int at = entry.keyAt;
+        int text = Heads.NO_TEXT;
+        if (hasContents(bytes, at, entry.keyEnd, Key.TEXT_FIELD_NUMBER)) {
+            text = packText(bytes, contents(bytes, at), afterContents(bytes, at));
+            at = afterContents(bytes, at);
+        }
+        int fingerprint = at;
+        if (hasContents(bytes, at, entry.keyEnd, Key.FINGERPRINT_FIELD_NUMBER)) {
+            fingerprint = contents(bytes, at);
+            at = afterContents(bytes, at);
+        }
+        int fingerprintBytes = at - fingerprint;
+        int requestId = Heads.NO_TEXT;
+        if (hasContents(bytes, at, entry.keyEnd, Key.REQUEST_ID_FIELD_NUMBER)) {
+            requestId = packText(bytes, contents(bytes, at), afterContents(bytes, at));
+            at = afterContents(bytes, at);
+        }
         int form = fingerprintBytes == 0
                 ? Heads.NO_FINGERPRINT
                 : fingerprintBytes == CheckoutFingerprints.BYTES ? packFingerprint(entry, fingerprint) : UNFIT;
         out.bytes[headAt] = (byte) (text | (requestId << Heads.TEXT_BITS) | (form << (2 * Heads.TEXT_BITS)));
-        return text != UNFIT && requestId != UNFIT && form != UNFIT && key.isAtEnd();
+        return text != UNFIT && requestId != UNFIT && form != UNFIT && at == entry.keyEnd;
     }
 
-    private int packText(WireFields key, int field) {
-        if (!key.nextIs(field)) {
-            return Heads.NO_TEXT;
-        }
-        key.next();
-        WireFields text = inner;
-        text.reset(key.bytes, key.from, key.until);
-        if (!text.next() || !text.isAtEnd()) {
+    private int packText(byte[] bytes, int from, int until) {
+        if (from == until || Wire.afterAny(bytes, from) != until) {
             return UNFIT;
         }
-        int length = text.until - text.from;
-        boolean isUuid = text.number == Text.UUID_FIELD_NUMBER && length == Heads.UUID_BYTES;
-        if (isUuid || (text.number == Text.BASE64URL_FIELD_NUMBER && length == Heads.BASE64URL_BYTES)) {
-            out.copy(text.bytes, text.from, text.until);
+        int form = bytes[from] >> 3;
+        int at = contents(bytes, from);
+        boolean isUuid = form == Text.UUID_FIELD_NUMBER && until - at == Heads.UUID_BYTES;
+        if (isUuid || (form == Text.BASE64URL_FIELD_NUMBER && until - at == Heads.BASE64URL_BYTES)) {
+            out.copyShort(bytes, at, until - at);
             return isUuid ? Heads.UUID : Heads.BASE64URL;
         }
-        words.pack(text.bytes, text.from, length, text.number, out);
+        words.pack(bytes, at, until - at, form, out);
         return Heads.ANY_TEXT;
     }
 
@@ -181,7 +210,7 @@ final class EntryPacker {
                 return Heads.DERIVED_FINGERPRINT + way;
             }
         }
-        out.copy(entry.bytes, at, at + CheckoutFingerprints.BYTES);
+        out.copyShort(entry.bytes, at, CheckoutFingerprints.BYTES);
         return Heads.STATED_FINGERPRINT;
     }
 }

@@ -13,56 +13,76 @@ import java.io.IOException;
 public final class Sections {
     private final BlockWriter blocks;
     private final EntryNames names = new EntryNames();
-    private Span subjectOfPart = Span.EMPTY;
-    private boolean isInPart;
-    private int nextBlock;
 
     /** @param format that was in force when the log ended the segment */
     public Sections(long baseMs, int format) {
-        blocks = format >= KnownCommands.NEWEST_FORMAT ? new PackedBlockWriter(baseMs) : new PlainBlockWriter(baseMs);
+        blocks = format >= KnownCommands.PACKED_BLOCKS_FORMAT
+                ? new PackedBlockWriter(baseMs)
+                : new PlainBlockWriter(baseMs);
     }
 
     public void write(int slot, int firstBlock, SlotItems items, BlockVisitor visitor) throws IOException {
-        nextBlock = firstBlock;
-        items.giveInOrder((subject, sequence, message) -> add(slot, subject, sequence, message, visitor));
         if (items.size() > 0) {
-            visitor.block(closeBlock(slot));
+            Section section = new Section(slot, firstBlock, visitor);
+            items.giveInOrder(section);
+            section.closeBlock();
         }
     }
 
-    private void add(int slot, Span subject, long sequence, Span message, BlockVisitor visitor) throws IOException {
-        if (!subject.hasBytesOf(subjectOfPart)) {
+    private final class Section implements SlotItems.Taker {
+        private final int slot;
+        private final BlockVisitor visitor;
+        private int nextBlock;
+        private Span subject = Span.EMPTY;
+        private boolean isInPart;
+
+        Section(int slot, int firstBlock, BlockVisitor visitor) {
+            this.slot = slot;
+            this.visitor = visitor;
+            nextBlock = firstBlock;
+        }
+
+        @Override
+        public void owner(Span next) {
             closePart();
+            subject = next;
         }
-        if (blocks.isFull()) {
-            visitor.block(closeBlock(slot));
+
+        @Override
+        public void take(long sequence, byte[] bytes, int from, int until) throws IOException {
+            if (blocks.isFull()) {
+                closeBlock();
+            }
+            if (!isInPart) {
+                beginPart(sequence);
+            }
+            if (sequence != 0) {
+                blocks.add(names.read(bytes, from, until, 0));
+                visitor.entry(sequence, names);
+            } else {
+                visitor.key(SettledKey.parser().parseFrom(bytes, from, until - from));
+                blocks.addKey(new Span(bytes, from, until - from));
+            }
         }
-        if (!isInPart) {
+
+        private void beginPart(long firstSequence) throws IOException {
             isInPart = true;
-            subjectOfPart = subject;
             int role = Parties.roleOf(subject);
-            blocks.beginPart(Parties.idOf(subject, role), role, sequence);
+            blocks.beginPart(Parties.idOf(subject, role), role, firstSequence);
             visitor.owner(subject, role);
         }
-        if (sequence != 0) {
-            blocks.add(names.read(message.array(), message.offset(), message.offset() + message.length(), 0));
-            visitor.entry(sequence, names);
-        } else {
-            visitor.key(SettledKey.parser().parseFrom(message.array(), message.offset(), message.length()));
-            blocks.addKey(message);
-        }
-    }
 
-    private void closePart() {
-        if (isInPart) {
-            blocks.endPart();
-            isInPart = false;
+        private void closePart() {
+            if (isInPart) {
+                blocks.endPart();
+                isInPart = false;
+            }
         }
-    }
 
-    private Span closeBlock(int slot) {
-        closePart();
-        BlockBuffer block = blocks.finish();
-        return BlockFrame.around(block.bytes, block.size, slot, nextBlock++);
+        void closeBlock() throws IOException {
+            closePart();
+            BlockBuffer block = blocks.finish();
+            visitor.block(BlockFrame.around(block.bytes, block.size, slot, nextBlock++));
+        }
     }
 }

@@ -6,8 +6,11 @@ import java.io.IOException;
 /** What a segment has of one slot: its owners' entries and settled keys. */
 public interface SlotItems {
     interface Taker {
-        /** The sequence of a settled key is 0. The spans stay good until the slot's last item has been given. */
-        void take(Span subject, long sequence, Span message) throws IOException;
+        /** The items that follow are this owner's. The span stays good until the slot's last item has been given. */
+        void owner(Span subject) throws IOException;
+
+        /** The sequence of a settled key is 0. The message stays good as long. */
+        void take(long sequence, byte[] bytes, int from, int until) throws IOException;
     }
 
     int size();

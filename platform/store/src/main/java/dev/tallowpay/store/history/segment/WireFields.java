@@ -44,12 +44,8 @@ final class WireFields {
         return true;
     }
 
-    boolean nextIs(int field) {
+    private boolean nextIs(int field) {
         return until != limit && bytes[until] >> 3 == field;
-    }
-
-    boolean nextIsBelow(int field) {
-        return until != limit && bytes[until] >> 3 < field;
     }
 
     /** Steps to this field if it is next, and returns its number. Otherwise 0. */
@@ -68,10 +64,6 @@ final class WireFields {
         }
         next();
         return from;
-    }
-
-    boolean isAtEnd() {
-        return until == limit;
     }
 
     WireFields inner() {

@@ -30,12 +30,52 @@ final class WordTable {
 
     /** The buffer must have room for the name's own bytes. */
     void pack(byte[] name, int from, int length, int number, BlockBuffer out) {
+        if (length == 0
+                || length > Long.BYTES
+                || !packShort(Chunks.at(name, from, length), headOf(length, number), out)) {
+            packAny(name, from, length, number, out);
+        }
+    }
+
+    /** A shortcut for one chunk, if its word heads its chain and has a place of one byte. */
+    private boolean packShort(long chunk, long head, BlockBuffer out) {
+        long[] all = records;
+        long digits = Chunks.digitsIn(chunk);
+        long pattern = Chunks.patternOf(chunk, digits);
+        int word = chains[chainOf(mix(head * factor, pattern))];
+        long token = 2 * (all[word + LINKS] >>> Integer.SIZE);
+        if (((all[word] ^ head) | (all[word + CHUNKS] ^ pattern) | (token & ~Byte.MAX_VALUE)) != 0) {
+            return false;
+        }
+        int differs = oneUnlessZero(all[word + CHUNKS + 1] ^ chunk);
+        LONG.set(out.bytes, out.size, token + differs + (Chunks.valuesOf(chunk, digits) << Byte.SIZE));
+        out.size += 1 + (-differs & ((Long.bitCount(digits) + 1) >>> 1));
+        return true;
+    }
+
+    private static long headOf(int length, int number) {
+        return (long) number << Integer.SIZE | length;
+    }
+
+    private long mix(long hash, long pattern) {
+        return (Long.rotateLeft(hash, Integer.SIZE) ^ pattern) * factor;
+    }
+
+    private static int chainOf(long hash) {
+        return (int) (hash >>> (Long.SIZE - CHAIN_BITS));
+    }
+
+    private static int oneUnlessZero(long bits) {
+        return (int) ((bits | -bits) >>> (Long.SIZE - 1));
+    }
+
+    private void packAny(byte[] name, int from, int length, int number, BlockBuffer out) {
         if (used + 2 * CHUNKS + length / 4 >= records.length) {
             records = Arrays.copyOf(records, 2 * (records.length + length));
         }
         long[] all = records;
         byte[] into = out.bytes;
-        long head = (long) number << Integer.SIZE | length;
+        long head = headOf(length, number);
         long hash = head * factor;
         int end = used + CHUNKS;
         int at = out.size + 1;
@@ -47,16 +87,16 @@ final class WordTable {
             long pattern = Chunks.patternOf(chunk, digits);
             all[end++] = pattern;
             all[end++] = chunk;
-            hash = (Long.rotateLeft(hash, Integer.SIZE) ^ pattern) * factor;
+            hash = mix(hash, pattern);
             values |= Chunks.valuesOf(chunk, digits) << bits;
             bits += Chunks.DIGIT_BITS * Long.bitCount(digits);
             LONG.set(into, at, values);
-            at += bits / Byte.SIZE;
+            at += bits >>> 3;
             values >>>= bits & -Byte.SIZE;
-            bits %= Byte.SIZE;
+            bits &= Byte.SIZE - 1;
         }
         at += bits / Chunks.DIGIT_BITS;
-        int chain = (int) (hash >>> (Long.SIZE - CHAIN_BITS));
+        int chain = chainOf(hash);
         for (int word = chains[chain]; word != NONE; word = (int) all[word + LINKS]) {
             if (all[word] == head) {
                 long otherPattern = 0;
@@ -66,7 +106,7 @@ final class WordTable {
                     otherBytes |= all[mine + 1] ^ all[its + 1];
                 }
                 if (otherPattern == 0) {
-                    int differs = (int) ((otherBytes | -otherBytes) >>> (Long.SIZE - 1));
+                    int differs = oneUnlessZero(otherBytes);
                     int token = out.begin();
                     out.size += differs * (at - out.size);
                     out.fill(token, 2 * (int) (all[word + LINKS] >>> Integer.SIZE) + differs);

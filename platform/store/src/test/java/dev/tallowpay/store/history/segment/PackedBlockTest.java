@@ -14,6 +14,7 @@ import dev.tallowpay.store.api.v4.OwnerHistory;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.SettledKey;
 import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.recent.Market;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedBlockTest {
     private static final int PLAIN = 8;
-    private static final int PACKED = 9;
+    private static final int PACKED = KnownCommands.PACKED_BLOCKS_FORMAT;
 
     private final Random random = new Random(1);
 

@@ -22,6 +22,6 @@ Nothing is widened, so the right to write to the archive is no right to add an i
 
 **Not covered.**
 
-- A whole host of a given-up history has matching stamps, and the control group takes its view if the version is higher. Refusing that needs a lineage in the view, and a rule for which of two forks wins. It was not tried.
+- A whole host of a given-up history has matching stamps, and the control group takes its view if the version is higher. It now [keeps the later spec and token keys](bugs/given-up-host-undoes-settings.md).
 - A key that was retired after the folder's copy comes back with that copy, since no later secret survives.
 - If every disk goes back and the archive cannot be read, nothing knows of the later settings.

@@ -20,16 +20,9 @@ Such a close could get 503 for as long as any step without a key is unclaimed. A
 - **Unreachable witnesses.** Replicas that restart on current disks while a ledger is dead see just what those on old disks see while a ledger that remembers is cut off. Only waiting for every witness is safe, and then any dead ledger, or an archive that is down, turns two restarts into an outage. A ledger that has died would also never answer. Two old disks lose writes for the same reason that a majority suffices.
 - **A wrong replica.** An answer would have to wait until a second replica has applied its entry and agrees, on every checkout. Against two that are wrong alike, three replicas cannot vote. A replay of the log would tell bad memory, but not a shared bug. Neither was built.
 
-## This one was not built
+## This one is cured in part
 
-**A host from a history that was given up.** The control group takes any view with a higher version, and versions repeat after a rollback. `ControlGroupTest` now shows it. We weighed two cures on paper.
-
-| Option | What stopped it |
-|---|---|
-| Each `apply` raises the version to the wall clock, so the later one wins | `recover` orders its views by a fixed leap, and would need the clock too. |
-| The view has a trail of its specs, and one that lacks the group's last is passed over | The returning host's control member has a forked log as well. |
-
-Both share a worse fault. The host that loses may be the only one that knows of an added group and of the slots that moved there, and today it is the one that brings them back. The two views would have to be merged: the shape from one, and the settings from the other.
+A host from a history that was given up [no longer undoes a later `apply`](bugs/given-up-host-undoes-settings.md), unless that history had five replicas in each group and this one has three. Their number cannot be lowered, and the control group cannot rewrite a topology's text.
 
 A key that was retired after a folder's copy cannot be helped if every later secret is gone.
 

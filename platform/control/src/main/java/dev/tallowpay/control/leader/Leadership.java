@@ -120,7 +120,7 @@ public final class Leadership {
         List<Consumer<ClusterState>> answers = new ArrayList<>();
         if (Views.isNewer(heard.newestView(), state)) {
             // Views are committed states, so this group's disks have gone back, and a node remembers for it.
-            command.setNext(heard.newestView()).setReason("caught up with a node's view");
+            command.setNext(LaterViews.merge(state, heard.newestView())).setReason("caught up with a node's view");
             return Optional.of(new Proposal(command.build(), _ -> {}));
         }
         // Requests and steps take turns, so that neither starves the other.

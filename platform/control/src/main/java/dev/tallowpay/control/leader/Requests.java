@@ -44,6 +44,7 @@ final class Requests {
             return;
         }
         Specs.adopt(draft, apply.getSpec());
+        LaterViews.noteApply(draft);
         for (Tier tier : Cluster.STATELESS_TIERS) {
             refuseIf(
                     draft.hosts(tier).stream().allMatch(Host::getDrained),

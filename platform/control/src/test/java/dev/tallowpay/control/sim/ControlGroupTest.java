@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The control group's own life: how it begins, comes back and is replaced, and what goes on without it. */
 final class ControlGroupTest {
@@ -226,24 +228,79 @@ final class ControlGroupTest {
         sim.settle();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void aHostFromAHistoryThatWasGivenUpUndoesNoLaterApply(int itsApplies) {
+        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        ClusterState givenUp = givenUpAfter(itsApplies);
+        sim.finish(sim.apply(Topologies.spec("a b c", 1, 3).setSettings("later")));
+
+        returnWith(sim, givenUp);
+
+        assertThat(sim.judge.latest().getSpec().getSettings()).isEqualTo("later");
+        assertThat(sim.judge.latest().getSpec().getIssuerRemovals())
+                .isGreaterThan(givenUp.getSpec().getIssuerRemovals());
+    }
+
+    @Test
+    void norALaterChangeOfTheTokenKey() {
+        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        ClusterState givenUp = givenUpAfter(1);
+        ByteString secret = Keys.draw(sim.world.random);
+        sim.finish(
+                sim.admin(admin -> admin.rotate(KeyKind.TOKEN, secret).thenCompose(_ -> admin.retire(KeyKind.TOKEN))));
+
+        returnWith(sim, givenUp);
+
+        assertThat(Keys.accepted(sim.judge.latest().getTokenKeys()))
+                .map(Key::getSecret)
+                .containsExactly(secret);
+    }
+
+    @Test
+    void aViewThatHasGoneOnFromTheLastApplyIsTakenWhole() {
+        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        sim.finish(sim.apply(Topologies.spec("a b c", 1, 3).setSettings("given up 1")));
+
+        returnWith(sim, givenUpAfter(3));
+
+        assertThat(sim.judge.latest().getSpec().getSettings()).isEqualTo("given up 3");
+    }
+
     /** Expected to fail: see journal/what-stays-open.md. It passes for as long as the bug shows. */
     @Tag("known-issue")
     @Test
-    void aHostFromAHistoryThatWasGivenUpUndoesALaterApply() {
-        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+    void oneWithMoreReplicasStillUndoesALaterApply() {
+        Sim sim = Sim.of(7, Topologies.spec("a b c d e", 1, 3));
         ClusterState.Builder givenUp = sim.judge.latest().toBuilder();
-        givenUp.setVersion(givenUp.getVersion() + 1_000).getSpecBuilder().setSettings("given up");
-        sim.finish(sim.apply(Topologies.spec("a b c", 1, 3).setSettings("later")));
-        sim.settle();
+        givenUp.setVersion(givenUp.getVersion() + 1_000)
+                .setSpec(Topologies.spec("a b c d e", 1, 5).setSettings("given up"));
+        sim.finish(sim.apply(Topologies.spec("a b c d e", 1, 3).setSettings("later")));
 
-        sim.machine("c").crash();
-        sim.machine("c").volume.cache("host").install(givenUp.build());
-        sim.machine("c").boot();
-        sim.world.runFor(20 * SECONDS);
+        returnWith(sim, givenUp.build());
 
         assertThat(sim.judge.latest().getSpec().getSettings())
                 .as("this known issue seems cured")
                 .isEqualTo("given up");
+    }
+
+    /** The same seed founds the same cluster. */
+    private static ClusterState givenUpAfter(int applies) {
+        Sim other = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        for (int i = 1; i <= applies; i++) {
+            other.finish(other.apply(Topologies.spec("a b c", 1, 3).setSettings("given up " + i)));
+        }
+        ClusterState view = other.judge.latest();
+        return view.toBuilder().setVersion(view.getVersion() + 1_000).build();
+    }
+
+    private static void returnWith(Sim sim, ClusterState view) {
+        sim.settle();
+        sim.machine("c").crash();
+        sim.machine("c").volume.cache("host").install(view);
+        sim.machine("c").boot();
+        sim.await("the view to be taken up", () -> sim.judge.latest().getVersion() >= view.getVersion());
+        sim.settle();
     }
 
     @Test

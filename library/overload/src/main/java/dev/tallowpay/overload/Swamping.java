@@ -28,6 +28,12 @@ public final class Swamping {
     /** Traffic that has grown and fits ends it at once. A good moment in a lasting overload must not, as it might never begin again. */
     private static final double EXCESS_OF_A_MOMENT = 1.1;
 
+    /**
+     * A collector copies the calls in flight, so too many of them lower the throughput, and more then wait. While calls are
+     * refused anyway, a queue holds no more than its target's worth at this rate. See journal/goodput-past-the-limit.md.
+     */
+    private static final double DEEPEST_PER_NANO = 15_000 / 1e9;
+
     private static final double LEAST_SHARE = 0.1;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final double SMOOTHING_NANOS = 0.5e9;
@@ -88,8 +94,13 @@ public final class Swamping {
     }
 
     private double shareAt(long now) {
-        double own = swamped && now - windowStart < IDLE_NANOS ? share : 1;
+        double own = now - windowStart < IDLE_NANOS ? Math.min(swamped ? share : 1, bearableShare()) : 1;
         return above == null ? own : Math.min(own, above.shareAt(now));
+    }
+
+    /** It rises as throughput falls, so it cannot chase a delay that is not of our making. */
+    private double bearableShare() {
+        return askedPerNano > EXCESS_OF_A_MOMENT * carriedPerNano ? Math.min(1, DEEPEST_PER_NANO / carriedPerNano) : 1;
     }
 
     private void endWindow(long now) {

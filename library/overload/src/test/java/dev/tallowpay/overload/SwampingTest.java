@@ -34,6 +34,19 @@ class SwampingTest {
     }
 
     @Test
+    void aFastPathHoldsFewCallsWhileSomeAreRefusedAndAllOfAHiccupBefore() {
+        Backend backend = rig.backend(45_000, 0.005);
+        backend.freeze(2, 0.12);
+        Traffic traffic =
+                rig.send(gate(TARGET), backend, t -> t < 4 ? Math.min(1, t) * 36_000 + 1 : 58_000, Claim.ANONYMOUS);
+        rig.time.runUntil(11);
+
+        assertThat(traffic.goodShare(1.5, 4)).isEqualTo(1);
+        assertThat(traffic.p99Millis(7, 10)).isLessThan(120);
+        assertThat(traffic.goodPerSecond(7, 10)).isGreaterThan(44_000);
+    }
+
+    @Test
     void theClassWithTheLowerTargetIsStillShedFirst() {
         Backend backend = rig.backend(4000, 0.005);
         Traffic checkouts = rig.send(gate(TARGET), backend, t -> 9000, Claim.ANONYMOUS);

@@ -15,12 +15,19 @@ final class Spreading {
     /** Helpers make a request half as dear again. On a machine so full, the tiers would lose more than the gateway gains. */
     private static final double FULL_MACHINE_FROM = 0.5;
 
+    /** So up to this load, one loop would do the helpers' work. A full machine cannot afford the difference. */
+    private static final double ONE_LOOPS_WORK = 1.5;
+
+    /** A full machine has idle moments, as when the store hiccups, and its gateways are then at their busiest. */
+    private static final int FULL_FOR_PERIODS = 15;
+
     private final IoThreads threads;
     private final IntSupplier allowedCores;
     private final DoubleSupplier machinePressure;
     private boolean spread;
     private boolean shedBefore;
     private int easyPeriods;
+    private int fullPeriods;
 
     Spreading(IoThreads threads, IntSupplier allowedCores, DoubleSupplier machinePressure) {
         this.machinePressure = machinePressure;
@@ -32,10 +39,13 @@ final class Spreading {
     boolean wanted(double load, boolean shed) {
         boolean behind = shed && shedBefore && load > STARVED_BELOW;
         shedBefore = shed;
-        easyPeriods = spread && !behind && load < threads.gatherBelow() ? easyPeriods + 1 : 0;
+        boolean full = machinePressure.getAsDouble() >= FULL_MACHINE_FROM;
+        fullPeriods = full ? FULL_FOR_PERIODS : Math.max(0, fullPeriods - 1);
+        boolean easy = load < threads.gatherBelow() * (full ? ONE_LOOPS_WORK : 1);
+        easyPeriods = spread && !behind && easy ? easyPeriods + 1 : 0;
         boolean needed = spread
                 ? easyPeriods < threads.gatherAfter()
-                : behind || (load > threads.spreadAbove() && machinePressure.getAsDouble() < FULL_MACHINE_FROM);
+                : behind || (load > threads.spreadAbove() && fullPeriods == 0);
         spread = needed && allowedCores.getAsInt() > 1;
         return spread;
     }

@@ -46,6 +46,22 @@ class SpreadingTest {
     }
 
     @Test
+    void butNotIfOneLoopWouldDoTheirWork() {
+        assertThat(periodsSpread(1, 0.95, false)).isOne();
+        machinePressure = 1;
+        assertThat(periodsSpread(100, 1.3, false)).isEqualTo(9);
+    }
+
+    @Test
+    void anIdleMomentOfAFullMachineDoesNotBringThemIn() {
+        machinePressure = 1;
+        periodsSpread(10, 0.95, false);
+        machinePressure = 0;
+        assertThat(periodsSpread(5, 0.95, false)).isZero();
+        assertThat(periodsSpread(100, 1.3, false)).isGreaterThan(80);
+    }
+
+    @Test
     void notForOneBacklog() {
         assertThat(periodsSpread(1, 0.7, true) + periodsSpread(100, 0.7, false)).isZero();
     }

@@ -231,13 +231,18 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
-    public void dismissed(Flow flow, long arrivedAt, Cause cause) {
-        way.metrics().dismissed(flow, cause);
-        controller.dismissed(flow.ordinal(), arrivedAt);
+    public void dismissed(Flow flow, long arrivedAt, Cause cause, int attempts) {
+        way.metrics().dismissed(flow, cause, attempts);
         // A crowd must not shorten everybody else's queue.
-        if (cause != Cause.UNFAIR && loop.previousPoll() - arrivedAt <= BACKLOG_NANOS) {
-            way.pricing().dismissed(flow);
+        boolean isDemand = cause != Cause.UNFAIR && loop.previousPoll() - arrivedAt <= BACKLOG_NANOS;
+        clock.stopAt(loop.nanos());
+        for (int i = 0; i < attempts; i++) {
+            controller.dismissed(flow.ordinal(), arrivedAt);
+            if (isDemand) {
+                way.pricing().dismissed(flow);
+            }
         }
+        clock.release();
     }
 
     @Override

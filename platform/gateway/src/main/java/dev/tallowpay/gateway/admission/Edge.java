@@ -53,8 +53,11 @@ public interface Edge {
         return Triage.NONE;
     }
 
-    /** Counts an attempt that was refused unread: as {@code EXPIRED} if it was late, and as {@code UNFAIR} if it came in a crowd. */
-    default void dismissed(Flow flow, long arrivedAt, Cause cause) {}
+    /**
+     * Counts attempts that were refused unread: as {@code EXPIRED} if they were late, as {@code UNFAIR} if they came in a crowd,
+     * and as {@code OVERLOADED} if reading them would have been in vain.
+     */
+    default void dismissed(Flow flow, long arrivedAt, Cause cause, int attempts) {}
 
     /**
      * Hears of an attempt that is refused because its token cannot be checked for so long, and may give it a ticket.

@@ -125,8 +125,8 @@ final class EdgeMetrics {
         }
     }
 
-    void dismissed(Flow flow, Cause cause) {
-        refusals(flow, cause).inc();
+    void dismissed(Flow flow, Cause cause, int attempts) {
+        refusals(flow, cause).inc(attempts);
     }
 
     /** Looking a series up costs more than counting in it. */

@@ -17,6 +17,7 @@ import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.gateway.oidc.ProviderTokens;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes every request, and hands those that are attempts to a {@link Reading}. Each loop that serves sockets has its own. */
@@ -99,6 +101,7 @@ public final class Api implements RequestHandler {
                 answers,
                 new OfferMaker(seals, answers, revocations.clocks(), clock, random),
                 new Crowds(clock, random.nextLong()),
+                Stream.of(Flow.values()).map(_ -> new Excess(clock)).toList(),
                 metrics.newTally());
         this.unread = new Unread(parts);
         this.fleet = fleet;
@@ -225,8 +228,7 @@ public final class Api implements RequestHandler {
         Deadline deadline = Unread.deadlineOf(request);
         int number = AttemptHeaders.attemptNumber(request);
         Crowds.Crowd crowd = parts.crowds().count(request, route.flow);
-        // The edge must see and remember a caller who does not mark its retries.
-        Outbound refusal = number > 0 ? unread.refusal(request, route, deadline, crowd) : null;
+        Outbound refusal = unread.refusal(request, route, number, deadline, crowd);
         exchange.stale = parts.clock().nanos() - request.readyAt() > Unread.STALE_NANOS;
         if ((refusal != null || exchange.stale) && parts.crowds().swamp()) {
             shed.setRelease(true);

@@ -31,7 +31,11 @@ public final class ApiMetrics {
 
         /** For an answer that took no time of its own. */
         void count(@Nullable Route route, int status) {
-            responses[indexOf(route)][status]++;
+            count(route, status, 1);
+        }
+
+        void count(@Nullable Route route, int status, int answers) {
+            responses[indexOf(route)][status] += answers;
         }
 
         void answered(@Nullable Route route, int status, long elapsedNanos) {

@@ -27,6 +27,14 @@ final class AttemptHeaders {
         return given != null ? given : newRequestId(random);
     }
 
+    /** The same without a copy; null if the given one is no good. */
+    static @Nullable CharSequence requestId(@Nullable AsciiString given, RandomGenerator random) {
+        if (given == null || given.isEmpty()) {
+            return newRequestId(random);
+        }
+        return Texts.printable(given, Limits.MAX_REQUEST_ID_BYTES) ? given : null;
+    }
+
     static String newRequestId(RandomGenerator random) {
         byte[] id = new byte[GENERATED_ID_BYTES];
         random.nextBytes(id);

@@ -73,7 +73,6 @@ final class Crowds {
     private final Clock clock;
     private final Senders senders;
     private final Crowd[] slots = new Crowd[SLOTS];
-    private final long[] overflowsUntil = new long[Flow.values().length];
     private long watchUntil;
     private long halvedAt;
     private int identified;
@@ -86,7 +85,6 @@ final class Crowds {
         this.senders = new Senders(seed);
         this.watchUntil = clock.nanos();
         this.halvedAt = watchUntil;
-        Arrays.fill(overflowsUntil, watchUntil);
         Arrays.setAll(slots, _ -> new Crowd());
     }
 
@@ -114,7 +112,7 @@ final class Crowds {
             crowd = vote(senders.merchantOf(request));
         }
         if (crowd == null) {
-            countFlow(flow);
+            countFlow(flow, 1);
         } else {
             inCrowds++;
             crowd.asked++;
@@ -122,35 +120,28 @@ final class Crowds {
         return crowd;
     }
 
-    /** Counts a request that is taken to belong to no crowd. */
-    void countFlow(Flow flow) {
+    /** Counts requests that are taken to belong to no crowd. */
+    void countFlow(Flow flow, int requests) {
         if (flow == Flow.PAYMENT) {
-            payments++;
+            payments += requests;
         } else {
-            others++;
+            others += requests;
         }
     }
 
     /** Hears how an attempt that was read in time ended, of this crowd or of none. */
-    void ended(Flow flow, @Nullable Crowd crowd, Verdict verdict) {
+    void ended(@Nullable Crowd crowd, Verdict verdict) {
         if (verdict.ticket() == null && verdict.reply() instanceof Reply.Refused(Cause cause)) {
             if (cause == Cause.UNFAIR) {
                 watchUntil = clock.nanos() + WATCH_NANOS;
                 if (crowd != null) {
                     crowd.shedUntil = watchUntil;
                 }
-            } else if (cause == Cause.OVERLOADED) {
-                overflowsUntil[flow.ordinal()] = clock.nanos() + HALF_LIFE_NANOS;
             }
             if (crowd != null && (cause == Cause.UNFAIR || cause == Cause.RETRY_BUDGET)) {
                 crowd.inVain++;
             }
         }
-    }
-
-    /** Whether both the flow's limit and its book have just been found full. */
-    boolean overflows(Flow flow) {
-        return clock.nanos() - overflowsUntil[flow.ordinal()] < 0;
     }
 
     /** Whether crowds send most of the requests. */

@@ -66,10 +66,10 @@ public final class EdgeLink {
         }
     }
 
-    private record Dismissed(Edge edge, Flow flow, long arrivedAt, Cause cause) implements Runnable {
+    private record Dismissed(Edge edge, Flow flow, long arrivedAt, Cause cause, int attempts) implements Runnable {
         @Override
         public void run() {
-            edge.dismissed(flow, arrivedAt, cause);
+            edge.dismissed(flow, arrivedAt, cause, attempts);
         }
     }
 
@@ -217,8 +217,8 @@ public final class EdgeLink {
                 finding -> back.execute(() -> done.accept(finding))));
     }
 
-    void dismissed(Flow flow, long arrivedAt, Cause cause) {
-        there.execute(new Dismissed(edge, flow, arrivedAt, cause));
+    void dismissed(Flow flow, long arrivedAt, Cause cause, int attempts) {
+        there.execute(new Dismissed(edge, flow, arrivedAt, cause, attempts));
     }
 
     void unchecked(@Nullable Head claimed, long waitNanos, Consumer<Optional<Hint>> answer) {

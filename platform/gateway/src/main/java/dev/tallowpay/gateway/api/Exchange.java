@@ -51,6 +51,7 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     @Nullable
     Deadline deadline;
 
+    int shard;
     boolean stale;
     boolean tellsClock;
     private @Nullable Verdict heard;
@@ -91,7 +92,8 @@ final class Exchange implements Consumer<Verdict>, Runnable {
     private void note(Verdict verdict) {
         parts.edge().triage().heard(verdict);
         if (!stale) {
-            parts.crowds().ended(requireNonNull(route).flow, crowd, verdict);
+            parts.crowds().ended(crowd, verdict);
+            parts.excessOf(requireNonNull(route).flow).ended(shard, verdict);
         }
     }
 

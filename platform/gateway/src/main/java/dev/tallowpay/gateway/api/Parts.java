@@ -4,6 +4,8 @@ import dev.tallowpay.domain.RevocationCopy;
 import dev.tallowpay.gateway.callers.Quotas;
 import dev.tallowpay.gateway.callers.Sampler;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.Flow;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** What all the requests of one loop share. Use it on that loop. */
@@ -22,4 +24,9 @@ record Parts(
         Answers answers,
         OfferMaker offers,
         Crowds crowds,
-        ApiMetrics.Tally metrics) {}
+        List<Excess> excesses,
+        ApiMetrics.Tally metrics) {
+    Excess excessOf(Flow flow) {
+        return excesses.get(flow.ordinal());
+    }
+}

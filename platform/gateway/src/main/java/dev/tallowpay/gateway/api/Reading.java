@@ -107,6 +107,7 @@ final class Reading implements Consumer<Check>, Runnable {
                 exchange.deadline = deadline;
                 long now = parts.clock().nanos();
                 opened = parts.attempts().open(request, target, valid, deadline, number, now);
+                exchange.shard = opened.head().shard();
                 exchange.sample =
                         parts.sampler().offer(valid.subject(), opened.head().shard(), now);
                 long overLimit = parts.quotas().take(valid.subject(), now);

@@ -1,15 +1,22 @@
 package dev.tallowpay.gateway.http;
 
+import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
-/** Comes with the refusal of a request that waited too long, which may do for others like it. */
-@FunctionalInterface
+/**
+ * Comes with the refusal of a request that was not read, and may do for later ones of the same read. Those are alike in
+ * {@linkplain Glance all that a refusal depends on}.
+ */
 public interface Dismissal {
     /**
-     * Asked of the later requests in the same read, in place of handling them, as soon as their headers are known.
+     * Asked of each in place of handling it.
      *
-     * @return the request's id if it gets the same answer, and has been counted; null if it is to be handled
+     * @param requestId as the caller gave it
+     * @return the request's id if it gets the same answer; null if it is to be handled
      */
     @Nullable
-    CharSequence extendTo(Inbound request);
+    CharSequence extendTo(@Nullable AsciiString requestId);
+
+    /** The read is over. */
+    void end();
 }

@@ -21,12 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Http2Output {
     /** An answer for many requests, encoded once but for their ids. */
     static final class Stock {
-        private final Dismissal dismissal;
         private final byte[] fields;
         private final byte[] body;
 
-        private Stock(Dismissal dismissal, byte[] fields, byte[] body) {
-            this.dismissal = dismissal;
+        private Stock(byte[] fields, byte[] body) {
             this.fields = fields;
             this.body = body;
         }
@@ -98,23 +96,22 @@ final class Http2Output {
     }
 
     /** Call once the answer itself has been sent. */
-    Stock stock(Outbound answer, Dismissal dismissal) {
-        return new Stock(dismissal, fields(answer.with(Header.REQUEST_ID, null)).encoded(), answer.body());
+    Stock stock(Outbound answer) {
+        return new Stock(fields(answer.with(Header.REQUEST_ID, null)).encoded(), answer.body());
     }
 
-    /** Sends the answer once more, if it fits the request and the windows. Nothing is kept of the stream. */
-    boolean repeat(Stock stock, int stream, Inbound request) {
-        byte[] body = stock.body;
-        boolean room = body.length <= Math.min(connectionWindow, initialStreamWindow);
-        CharSequence requestId = room ? stock.dismissal.extendTo(request) : null;
-        if (requestId != null) {
-            ByteBuf out = frames();
-            HeaderEncoder fields = connection.all().headerEncoder().begin(false).add(stock.fields);
-            Frames.headers(out, stream, fields.add(Header.REQUEST_ID.http2, requestId), false);
-            Frames.data(out, stream, body, 0, body.length);
-            connectionWindow -= body.length;
-        }
-        return requestId != null;
+    /** Whether the caller's windows have room for it on a new stream. */
+    boolean fits(Stock stock) {
+        return stock.body.length <= Math.min(connectionWindow, initialStreamWindow);
+    }
+
+    /** Sends the answer once more. Nothing is kept of the stream. */
+    void repeat(Stock stock, int stream, CharSequence requestId) {
+        ByteBuf out = frames();
+        HeaderEncoder fields = connection.all().headerEncoder().begin(false).add(stock.fields);
+        Frames.headers(out, stream, fields.add(Header.REQUEST_ID.http2, requestId), false);
+        Frames.data(out, stream, stock.body, 0, stock.body.length);
+        connectionWindow -= stock.body.length;
     }
 
     /** Gives up on the rest of the stream's body. */

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 
 import dev.tallowpay.gateway.http.Inbound.Defect;
 import dev.tallowpay.gateway.http2.Frames;
+import dev.tallowpay.gateway.http2.HeaderDecoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpMethod;
@@ -24,8 +25,12 @@ final class Http2Requests {
     private final Connection connection;
     private final Http2Input input;
     private final Http2Streams streams = new Http2Streams();
-    private Http2Output.@Nullable Stock dismissed;
+    private final Http2Dismissals dismissals;
     private boolean decoding;
+
+    /** The request that the handler is being given. */
+    private @Nullable Inbound handing;
+
     private boolean fromDevice;
 
     /** The highest stream that we ended while its caller may still have been sending. */
@@ -35,12 +40,13 @@ final class Http2Requests {
         this.connection = connection;
         this.input = input;
         this.output = new Http2Output(connection, context, this::onAnswerSent);
+        this.dismissals = new Http2Dismissals(output);
     }
 
     /** A {@link Dismissal} holds for the rest of one read. */
     void setDecoding(boolean on) {
         decoding = on;
-        dismissed = null;
+        dismissals.endRead();
     }
 
     /** Whether all that waited on this connection is as little as one device sends. */
@@ -60,6 +66,18 @@ final class Http2Requests {
         streams.snapshot().forEach(this::close);
     }
 
+    /** Answers a request as an earlier one of this read was, if it can. If not, its block is still to be decoded. */
+    boolean dismiss(int id, byte[] block, HeaderDecoder decoder, long arrivedAt) throws Http2Exception {
+        if (dismissals.isEmpty()
+                || connection.intake().abandonsRequest()
+                || (fromDevice && connection.intake().overdue())
+                || !dismissals.answer(id, block, decoder, arrivedAt)) {
+            return false;
+        }
+        cutShort(id);
+        return true;
+    }
+
     /** A request's headers have come. */
     void start(int id, Http2Head head, int blockBytes, boolean last) {
         // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
@@ -74,10 +92,8 @@ final class Http2Requests {
             abandon(id, request);
         } else if (busy >= connection.all().limits().streams()) {
             reset(id, Http2Error.REFUSED_STREAM);
-        } else if (dismissed == null || !output.repeat(dismissed, id, request)) {
-            begin(open(id), head, request, blockBytes, last);
         } else {
-            cutShort(id);
+            begin(open(id), head, request, blockBytes, last);
         }
     }
 
@@ -223,7 +239,9 @@ final class Http2Requests {
         request.cameOn(connection);
         stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
+        handing = request;
         connection.serve(request, stream);
+        handing = null;
     }
 
     void respond(Http2Stream stream, Outbound answer) {
@@ -232,8 +250,8 @@ final class Http2Requests {
         if (!stream.closed) {
             output.answer(stream, answer);
             Dismissal dismissal = answer.dismissal();
-            if (dismissal != null && decoding) {
-                dismissed = output.stock(answer, dismissal);
+            if (dismissal != null && decoding && handing != null && !stream.headOnly) {
+                dismissals.add(handing, answer, dismissal);
             }
         }
     }

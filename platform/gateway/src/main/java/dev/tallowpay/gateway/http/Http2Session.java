@@ -144,9 +144,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             try {
                 sizeUpInput();
                 heldBack.read(input.bytes(), connection.intake().age().arrivedAt(), connection.now());
-                requests().setDecoding(true);
-                input.decode(this);
-                requests().setDecoding(false);
+                decodeInput();
                 output().sendWhatNowFits();
                 connection.intake().giveWay();
             } catch (Http2Exception broken) {
@@ -167,13 +165,21 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         }
     }
 
+    private void decodeInput() throws Http2Exception {
+        requests().setDecoding(true);
+        try {
+            input.decode(this);
+        } finally {
+            requests().setDecoding(false);
+        }
+    }
+
     /**
      * The header table is out of step from here on, so no more requests are read. Those that have come whole are still
      * answered, which may need the caller to widen its windows.
      */
     private void refuseUndecoded(int id) {
         input.keepToControl();
-        requests().setDecoding(false);
         Inbound request = new Inbound(
                 HttpMethod.POST.name(), "/", connection.intake().age().arrivedAt());
         request.spoil(Inbound.Defect.HEADERS_TOO_LARGE);
@@ -209,10 +215,12 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             headers.skip(block);
             requests().cutShort(id);
         } else {
-            Http2Head head =
-                    new Http2Head(heldBack.sentAfter(connection.intake().age().arrivedAt()));
-            headers.decode(block, head);
-            requests().start(id, head, block.length, last);
+            long arrivedAt = heldBack.sentAfter(connection.intake().age().arrivedAt());
+            if (!requests().dismiss(id, block, headers, arrivedAt)) {
+                Http2Head head = new Http2Head(arrivedAt);
+                headers.decode(block, head);
+                requests().start(id, head, block.length, last);
+            }
         }
     }
 

@@ -172,6 +172,10 @@ public final class Inbound {
         return OVERHEAD_BYTES + target.length() + headerBytes + keptAliveBytes + body.length;
     }
 
+    String method() {
+        return method;
+    }
+
     public boolean methodIs(String name) {
         return method.equals(name);
     }

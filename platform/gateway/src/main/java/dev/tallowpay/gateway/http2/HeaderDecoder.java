@@ -13,6 +13,24 @@ import org.jspecify.annotations.Nullable;
  * them may change the table. A field that comes from the table is not copied, so a small block cannot swell in memory.
  */
 public final class HeaderDecoder {
+    /** Takes some of a block's values, in places of its own choosing. */
+    public interface Peek {
+        int UNWANTED = -1;
+
+        int placeOf(AsciiString name);
+
+        void put(int place, AsciiString value);
+    }
+
+    /** What a {@link #peek} found. */
+    public enum Peeked {
+        /** The block need not be skipped. */
+        LEAVES_TABLE,
+        CHANGES_TABLE,
+        /** The rest depends on a change that the block makes to the table. */
+        IN_PART
+    }
+
     private static final int INDEXED = 0x80;
     private static final int ADD_TO_TABLE = 0x40;
     private static final int RESIZE_TABLE = 0x20;
@@ -35,6 +53,39 @@ public final class HeaderDecoder {
     /** Does no more than keep the table in step. */
     public void skip(byte[] fields) throws Http2Exception {
         read(fields, null);
+    }
+
+    /** Looks at a block without taking it, so it may be decoded or skipped afterwards. */
+    public Peeked peek(byte[] fields, Peek into) throws Http2Exception {
+        block = fields;
+        at = 0;
+        Peeked peeked = peekAtFields(into);
+        block = NONE;
+        return peeked;
+    }
+
+    private Peeked peekAtFields(Peek into) throws Http2Exception {
+        int added = 0;
+        while (at < block.length) {
+            int kind = block[at];
+            if ((kind & (INDEXED | ADD_TO_TABLE | RESIZE_TABLE)) == RESIZE_TABLE) {
+                return Peeked.IN_PART;
+            }
+            boolean indexed = (kind & INDEXED) != 0;
+            boolean adds = (kind & (INDEXED | ADD_TO_TABLE)) == ADD_TO_TABLE;
+            int index = integer(indexed ? INDEXED - 1 : adds ? ADD_TO_TABLE - 1 : 0x0f);
+            if (HeaderTable.isAmongNewest(index, added)) {
+                return Peeked.IN_PART;
+            }
+            HeaderTable.Field known = index == 0 && !indexed ? null : table.getAfter(added, index);
+            int place = into.placeOf(known == null ? text(true) : known.name());
+            AsciiString value = indexed && known != null ? known.value() : text(place != Peek.UNWANTED);
+            if (place != Peek.UNWANTED) {
+                into.put(place, value);
+            }
+            added += adds ? 1 : 0;
+        }
+        return added == 0 ? Peeked.LEAVES_TABLE : Peeked.CHANGES_TABLE;
     }
 
     private void read(byte[] fields, @Nullable BiConsumer<AsciiString, AsciiString> into) throws Http2Exception {

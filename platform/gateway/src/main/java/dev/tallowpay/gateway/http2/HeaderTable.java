@@ -61,6 +61,16 @@ final class HeaderTable {
         return index <= STATIC.length ? STATIC[index - 1] : added[slot(index - STATIC.length - 1)];
     }
 
+    /** Whether the index names one of the last so many fields to have been added. */
+    static boolean isAmongNewest(int index, int fields) {
+        return index > STATIC.length && index <= STATIC.length + fields;
+    }
+
+    /** The field that will have this index once so many more have been added, if it is not evicted by them. */
+    Field getAfter(int additions, int index) throws Http2Exception {
+        return get(index > STATIC.length ? index - additions : index);
+    }
+
     /** Copies the text, so that an entry does not keep a whole header block alive. */
     void add(AsciiString name, AsciiString value) {
         if (count == added.length) {

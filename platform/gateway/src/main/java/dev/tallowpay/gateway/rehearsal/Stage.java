@@ -110,9 +110,9 @@ final class Stage implements AutoCloseable {
             }
 
             @Override
-            public void dismissed(Flow flow, long arrivedAt, Cause cause) {
-                unanswered.incrementAndGet();
-                edge.dismissed(flow, arrivedAt, cause);
+            public void dismissed(Flow flow, long arrivedAt, Cause cause, int attempts) {
+                unanswered.addAndGet(attempts);
+                edge.dismissed(flow, arrivedAt, cause, attempts);
             }
 
             @Override

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -47,8 +48,8 @@ class DismissalTest {
         }
 
         @Override
-        public void dismissed(Flow flow, long arrivedAt, Cause cause) {
-            counted.incrementAndGet();
+        public void dismissed(Flow flow, long arrivedAt, Cause cause, int attempts) {
+            counted.addAndGet(attempts);
         }
     });
 
@@ -96,6 +97,31 @@ class DismissalTest {
                         : answer.status() + " " + answer.headers().get("x-request-id"))
                 .containsExactlyInAnyOrder(
                         "503 first", "201 unmarked", "201 zero", "400", "404 nowhere", "405 read", "503 last");
+    }
+
+    @Test
+    void soAreThoseThatCanWaitLongerOrHoldATicket() throws Exception {
+        List<Answer> answers = inOneRead(List.of(
+                marked("first"),
+                marked("patient").set("deadline-ms", "30000"),
+                marked("booked").set("retry-ticket", "t"),
+                marked("last")));
+
+        assertThat(answers)
+                .extracting(answer -> answer.status() + " " + answer.headers().get("x-request-id"))
+                .containsExactlyInAnyOrder("503 first", "201 patient", "201 booked", "503 last");
+    }
+
+    /** Each key and id goes into the table, and pushes older fields out. */
+    @Test
+    void theHeaderTableStaysInStep() throws Exception {
+        List<String> ids = IntStream.range(0, 100).mapToObj(i -> "id-" + i % 70).toList();
+        List<Answer> answers = inOneRead(ids.stream().map(DismissalTest::marked).toList());
+
+        assertThat(answers)
+                .extracting(answer -> answer.headers().get("x-request-id"))
+                .containsExactlyInAnyOrderElementsOf(ids);
+        assertThat(wire.call(marked("id-69")).headers()).containsEntry("x-request-id", "id-69");
     }
 
     @Test

@@ -15,9 +15,11 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +45,44 @@ class HeaderCodecTest {
                 assertThat(decode(ours, block)).isEqualTo(lines(headers));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPeekSeesWhatDecodingDoesAndChangesNothing(boolean huffman) throws Exception {
+        DefaultHttp2HeadersEncoder netty = encoder(huffman);
+        HeaderDecoder ours = new HeaderDecoder();
+        Set<HeaderDecoder.Peeked> met = EnumSet.noneOf(HeaderDecoder.Peeked.class);
+        for (int i = 0; i < 20_000; i++) {
+            if (random.nextInt(200) == 0) {
+                netty.maxHeaderTableSize(random.nextInt(4_097));
+            }
+            Http2Headers headers = randomHeaders();
+            byte[] block = encode(netty, headers);
+            List<String> seen = new ArrayList<>();
+            HeaderDecoder.Peeked peeked = ours.peek(block, new HeaderDecoder.Peek() {
+                @Override
+                public int placeOf(AsciiString name) {
+                    return name.contentEquals("authorization") ? 0 : UNWANTED;
+                }
+
+                @Override
+                public void put(int place, AsciiString value) {
+                    seen.add(value.toString());
+                }
+            });
+            met.add(peeked);
+            if (peeked != HeaderDecoder.Peeked.IN_PART) {
+                assertThat(seen)
+                        .isEqualTo(headers.getAll("authorization").stream()
+                                .map(String::valueOf)
+                                .toList());
+            }
+            if (peeked != HeaderDecoder.Peeked.LEAVES_TABLE || random.nextBoolean()) {
+                assertThat(decode(ours, block)).isEqualTo(lines(headers));
+            }
+        }
+        assertThat(met).containsExactly(HeaderDecoder.Peeked.values());
     }
 
     @Test

@@ -60,7 +60,7 @@ final class Backlog {
     }
 
     private static int cartBytesOf(Request request) {
-        return request.call().context().flow() == Flow.CART
+        return request.context().flow() == Flow.CART
                         && RequestHeads.removesFromCart(request.call().body())
                 ? CART_BYTES
                 : 0;

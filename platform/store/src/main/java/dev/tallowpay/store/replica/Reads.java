@@ -60,7 +60,7 @@ final class Reads {
             for (Request read : rounds.removeFirst().reads()) {
                 if (read.expiredAt(nanos)) {
                     backlog.refuse(read, Cause.EXPIRED);
-                } else if (floor.refuses(read.call().context())) {
+                } else if (floor.refuses(read.tokenKey())) {
                     backlog.refuse(read, Cause.KEY_RETIRED);
                 } else {
                     ready.add(read);

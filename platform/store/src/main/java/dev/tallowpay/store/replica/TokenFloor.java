@@ -24,12 +24,13 @@ final class TokenFloor {
         asked = Math.max(asked, version);
     }
 
-    boolean refuses(CallContext call) {
-        if (call.hasProvidersToken()) {
+    /** By a call's {@link CallContext#tokenKey}. */
+    boolean refuses(int tokenKey) {
+        if (tokenKey < CallContext.NO_TOKEN_KEY) {
             // Its gateway has yet to hear that an issuer, perhaps this token's, was removed.
-            return call.tokenKey() > CallContext.providersKey(group.issuerRemovals());
+            return tokenKey > CallContext.providersKey(group.issuerRemovals());
         }
-        return call.tokenKey() != CallContext.NO_TOKEN_KEY
-                && call.tokenKey() < Math.max(applied.getAsInt(), Math.max(asked, group.tokenFloor()));
+        return tokenKey != CallContext.NO_TOKEN_KEY
+                && tokenKey < Math.max(applied.getAsInt(), Math.max(asked, group.tokenFloor()));
     }
 }

@@ -4,7 +4,6 @@ import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.fence.LogClock;
 import dev.tallowpay.raft.wire.Batch;
-import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
@@ -77,7 +76,8 @@ final class Writes {
             Answer invalid = Answer.newBuilder().setInvalid(objection.get()).build();
             backlog.reply(write, new Reply.Answer(invalid.toByteArray()));
         } else {
-            waiting.addLast(write.loggedAs(ready.command()));
+            write.logAs(ready.command());
+            waiting.addLast(write);
             waitingBytes += write.bytes();
         }
     }
@@ -125,12 +125,11 @@ final class Writes {
         WorkObserver observer = node.observer();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
             Request write = nextWaiting();
-            CallContext context = write.call().context();
             if (write.expiredAt(now)) {
                 backlog.refuse(write, Cause.EXPIRED);
                 continue;
             }
-            if (floor.refuses(context)) {
+            if (floor.refuses(write.tokenKey())) {
                 backlog.refuse(write, Cause.KEY_RETIRED);
                 continue;
             }
@@ -138,8 +137,8 @@ final class Writes {
                 backlog.reply(write, NOT_NOW);
                 continue;
             }
-            observer.started(WorkObserver.Work.LOG_APPEND, context, now);
-            fence.expect(context.deadline().nanos());
+            observer.started(WorkObserver.Work.LOG_APPEND, write.context(), now);
+            fence.expect(write.deadlineNanos());
             commands.add(write.body());
             requests.add(write);
             bytes += write.bytes();

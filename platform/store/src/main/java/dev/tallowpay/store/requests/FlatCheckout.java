@@ -67,8 +67,9 @@ public final class FlatCheckout {
         return ifItFits(draft);
     }
 
+    /** It reads the beginning, the middle and the end. */
     public static boolean isRecord(byte[] command) {
-        return RecordLayout.isRecord(command);
+        return RecordLayout.isRecord(command) && RecordLayout.isWhole(command);
     }
 
     private static @Nullable FlatCheckout ifItFits(RecordLayout.Draft draft) {

@@ -111,10 +111,11 @@ public final class Entries {
         Opened opened = new Opened(new ArrayList<>(all.size()), new ArrayList<>(all.size()));
         Iterator<ByteString> others = batch.getCommandsList().iterator();
         FieldWriter scratch = new FieldWriter();
+        boolean allInTime = batch.getLate().isEmpty();
         for (int i = 0; i < all.size(); i++) {
             FlatCheckout checkout = all.get(i);
             byte[] command = checkout == null ? others.next().toByteArray() : checkout.record();
-            if (Fence.inTime(batch, i)) {
+            if (allInTime || Fence.inTime(batch, i)) {
                 opened.commands().add(command);
                 opened.checkouts().add(checkout == null ? FlatCheckout.of(command, scratch) : checkout);
             }

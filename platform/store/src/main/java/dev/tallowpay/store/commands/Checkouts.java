@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checkouts {
     /** So many are taken together: few enough that all they read stays in the processor's cache. */
-    static final int BATCH = 64;
+    static final int BATCH = 256;
 
     private final long[] accountHashes = new long[2 * BATCH];
     private final long[] rowHashes = new long[BATCH];

@@ -31,9 +31,7 @@ final class AddressIndex {
     private int waitingCount;
     private final long[] placing = new long[PLACED_TOGETHER];
 
-    /** Keeps the compiler from dropping a prefetch. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetched;
+    private long[] homes = {};
 
     AddressIndex(Arena memory) {
         this.memory = memory;
@@ -108,11 +106,11 @@ final class AddressIndex {
     }
 
     void prefetch(long[] hashes, int count) {
-        long sum = 0;
+        homes = homes.length < count ? new long[count] : homes;
         for (int i = 0; i < count; i++) {
-            sum += cell(home(hashes[i]));
+            homes[i] = (long) home(hashes[i]) * Long.BYTES;
         }
-        prefetched = sum;
+        cells.getAll(homes, count);
     }
 
     void clear() {

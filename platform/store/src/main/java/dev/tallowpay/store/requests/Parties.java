@@ -1,6 +1,7 @@
 package dev.tallowpay.store.requests;
 
 import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.StoreLimits;
@@ -20,6 +21,9 @@ public final class Parties {
     private static final int[] IDS_AT = Stream.of(PREFIXES)
             .mapToInt(prefix -> StorageKeys.SUBJECT_AT + prefix.length())
             .toArray();
+
+    /** Its prefix has just eight bytes. */
+    private static final long SHOPPER_WORD = (long) Puts.LONG.get(PREFIXES[0].toByteArray(), 0);
 
     private Parties() {}
 
@@ -87,7 +91,8 @@ public final class Parties {
     }
 
     public static boolean isShopper(byte[] key) {
-        return StorageKeys.subject(key).startsWith(PREFIXES[0]);
+        return Byte.toUnsignedInt(key[StorageKeys.SUBJECT_AT - 1]) >= Long.BYTES
+                && (long) Puts.LONG.get(key, StorageKeys.SUBJECT_AT) == SHOPPER_WORD;
     }
 
     /** Of the owner of a row, without its role. */

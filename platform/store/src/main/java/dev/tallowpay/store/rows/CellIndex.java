@@ -52,8 +52,9 @@ final class CellIndex {
     /** The same for many, whose misses of the processor's cache overlap. Closing must wait for the caller. */
     void guess(long[] hashes, int count, long[] guesses) {
         for (int i = 0; i < count; i++) {
-            guesses[i] = get(home(hashes[i]));
+            guesses[i] = (long) home(hashes[i]) * Long.BYTES;
         }
+        entries.getAll(guesses, count);
         for (int i = 0; i < count; i++) {
             guesses[i] = guesses[i] == 0 || isFor(guesses[i], hashes[i]) ? cellOf(guesses[i]) : guess(hashes[i]);
         }

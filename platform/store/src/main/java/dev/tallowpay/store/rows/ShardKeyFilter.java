@@ -31,10 +31,6 @@ public final class ShardKeyFilter {
 
     private volatile boolean loaded;
 
-    /** Keeps the compiler from dropping a prefetch. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetched;
-
     public ShardKeyFilter(int bytes, Arena memory) {
         raw = new RawMemory(memory, bytes);
         words = raw.segment().asByteBuffer();
@@ -73,11 +69,11 @@ public final class ShardKeyFilter {
 
     /** Reads the words of these spread hashes, so that their misses of the processor's cache overlap. Closing must wait for the caller. */
     public void prefetch(long[] hashes, int count) {
-        long sum = 0;
+        long[] places = new long[count];
         for (int i = 0; i < count; i++) {
-            sum += wordOf(hashes[i]);
+            places[i] = wordAt(hashes[i]);
         }
-        prefetched = sum;
+        raw.getAll(places, count);
     }
 
     long wordOf(long hash) {

@@ -12,7 +12,7 @@ import java.util.Objects;
  *
  * <p>A buffer or a segment asks its arena at every access. With those instructions in between, the processor overlaps only half as
  * many misses of its cache. Here an access checks just its bounds, which shrink to nothing when the arena is closed. <b>So closing
- * must wait for every thread that calls {@link #get} or {@link #set}.</b> See journal/cheap-applying.md.
+ * must wait for every thread that calls {@link #get}, {@link #getAll} or {@link #set}.</b> See journal/cheap-applying.md.
  */
 @SuppressWarnings("restricted")
 public final class RawMemory {
@@ -41,6 +41,15 @@ public final class RawMemory {
 
     public void set(int at, long value) {
         ALL.set(LONG, address + Objects.checkIndex(at, places[0]), value);
+    }
+
+    /** Replaces each of the first places by its number. The loop is so short that the most misses overlap. */
+    public void getAll(long[] at, int count) {
+        long from = address;
+        long bound = places[0];
+        for (int i = 0; i < count; i++) {
+            at[i] = ALL.get(LONG, from + Objects.checkIndex(at[i], bound));
+        }
     }
 
     public void setInt(int at, int value) {

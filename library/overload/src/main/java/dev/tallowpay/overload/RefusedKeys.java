@@ -41,8 +41,11 @@ public final class RefusedKeys {
     /** Each entry is the top of a hash, {@link #BOOKED} and a time in milliseconds; zero is empty. */
     private final long[] entries;
 
-    /** A bit for each bucket, clear if it holds nothing that counts. These stay in a core's cache, where the entries cannot. */
+    /** A bit for each bucket, clear if it holds nothing that counts. These are far more often in a cache than the entries. */
     private final long[] occupied;
+
+    /** The same for each word of those. A server's other work pushes even them out, but not these few lines. */
+    private final long[] anyOccupied;
 
     /** For a server that stands alone. */
     public RefusedKeys(int capacity, Clock clock) {
@@ -61,6 +64,7 @@ public final class RefusedKeys {
         this.others = others;
         this.entries = new long[capacity];
         this.occupied = new long[capacity / WAYS / Long.SIZE + 1];
+        this.anyOccupied = new long[occupied.length / Long.SIZE + 1];
     }
 
     /** Notes a refusal here, and the wait for its slot if it got one. */
@@ -101,7 +105,9 @@ public final class RefusedKeys {
             }
         }
         long at = now + TimeUnit.NANOSECONDS.toMillis(atNanos);
-        occupied[first / WAYS / Long.SIZE] |= bitOf(first);
+        int word = wordOf(first);
+        occupied[word] |= bitOf(first);
+        anyOccupied[word / Long.SIZE] |= 1L << word;
         entries[victim] = (intention & FINGERPRINT) | flags | (at & (BOOKED - 1));
     }
 
@@ -145,7 +151,9 @@ public final class RefusedKeys {
 
     private int find(long intention) {
         int first = bucket(intention);
-        return (occupied[first / WAYS / Long.SIZE] & bitOf(first)) == 0 ? -1 : search(first, intention);
+        int word = wordOf(first);
+        boolean empty = (anyOccupied[word / Long.SIZE] & (1L << word)) == 0 || (occupied[word] & bitOf(first)) == 0;
+        return empty ? -1 : search(first, intention);
     }
 
     private int search(int first, long intention) {
@@ -159,9 +167,17 @@ public final class RefusedKeys {
             anyCounts |= counts;
         }
         if (!anyCounts) {
-            occupied[first / WAYS / Long.SIZE] &= ~bitOf(first);
+            int word = wordOf(first);
+            occupied[word] &= ~bitOf(first);
+            if (occupied[word] == 0) {
+                anyOccupied[word / Long.SIZE] &= ~(1L << word);
+            }
         }
         return -1;
+    }
+
+    private static int wordOf(int first) {
+        return first / WAYS / Long.SIZE;
     }
 
     private static long bitOf(int first) {

@@ -5,7 +5,9 @@ import static dev.tallowpay.client.TallowpayClient.FROM_START;
 import dev.tallowpay.client.Call;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Item;
+import dev.tallowpay.client.Messages.OfferTerms;
 import dev.tallowpay.client.Messages.Orders;
+import dev.tallowpay.client.Messages.Product;
 import dev.tallowpay.client.Messages.Receipt;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Result;
@@ -73,6 +75,8 @@ final class EndpointBenchmark {
             benchmark.rows.clear();
             benchmark.timeHistories(orders);
             benchmark.timeBasketsAndCarts();
+            benchmark.timeProducts();
+            benchmark.timeMarketplace();
             System.out.println("| Request | Input | p50 ms | p99 ms | Requests/s | CPU us: " + TIERS + " | Refused |");
             benchmark.rows.forEach(System.out::println);
         }
@@ -167,6 +171,31 @@ final class EndpointBenchmark {
         time("set price", "", () -> largeMerchant.setPrice("other", 5), price -> price.price() == 5);
         TallowpayClient operator = client("operator:o");
         time("top-up", "", () -> operator.topUp("small", 5), topUp -> topUp.amount() == 5);
+    }
+
+    private void timeProducts() throws Exception {
+        time("product", "", () -> largeMerchant.product("sku-7"), product -> product.price() == 100);
+        time("show product", "", () -> smallShopper.showProduct("large", "sku-7"), shown -> shown.price() == 100);
+        time(
+                "products",
+                "page of " + LINES,
+                () -> largeMerchant.products(FROM_START, LINES),
+                page -> page.products().size() == LINES);
+        insist(largeMerchant.putProduct(new Product("limited", 100).withStock(1_000_000_000)));
+        Basket limited = new Basket("large", List.of(new Item("limited", 1)));
+        time("checkout", "a limited product", () -> smallShopper.checkout(limited, 100), paid -> paid.total() == 100);
+    }
+
+    private void timeMarketplace() throws Exception {
+        TallowpayClient operator = client("operator:o");
+        for (int lines : new int[] {1, LINES}) {
+            Basket basket = basket("large", lines);
+            String order = insist(smallShopper.checkout(basket, 100L * lines)).orderId();
+            time("order", lines + " lines", () -> largeMerchant.order(order), read -> read.total() == 100L * lines);
+            OfferTerms terms = new OfferTerms("small", basket);
+            time("offer", lines + " lines", () -> operator.makeOffer(terms), offer -> offer.total() == 100L * lines);
+        }
+        time("payout", "", () -> largeMerchant.payout("o", 1, "bank"), payout -> payout.amount() == 1);
     }
 
     private <T> void time(String request, String input, Supplier<Call<T>> calls, Predicate<T> right) throws Exception {

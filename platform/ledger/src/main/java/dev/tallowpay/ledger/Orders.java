@@ -37,6 +37,8 @@ final class Orders {
                 .setCursor(page.getAfter())
                 .setDigest(page.getAfterDigest())
                 .setLimit(page.getLimit() + LOOK_AHEAD)
+                // One more shows whether the page is the last.
+                .setMostOrders(page.getLimit() + 1)
                 .setNewestFirst(page.getNewestFirst())
                 .setOrdersOnly(true);
         exchange.read(Query.newBuilder().setEvents(query), findings -> {

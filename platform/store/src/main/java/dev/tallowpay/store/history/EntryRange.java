@@ -20,6 +20,12 @@ public record EntryRange(long first, int count, boolean newestFirst) {
         return newestFirst ? last() - place : first + place;
     }
 
+    /** Those that are read first. */
+    public EntryRange atMost(long most) {
+        int kept = (int) Math.min(count, most);
+        return new EntryRange(newestFirst ? first + count - kept : first, kept, newestFirst);
+    }
+
     /** What is left when so many have been read. */
     public EntryRange after(int read) {
         return new EntryRange(newestFirst ? first : first + read, count - read, newestFirst);

@@ -35,7 +35,7 @@ record EventPages(Past past) {
         boolean backwards = query.getNewestFirst();
         long start = backwards && query.getCursor() == 0 ? entries + 1 : query.getCursor();
         long left = backwards ? start - 1 : entries - start;
-        List<Event> seen = look(owner, start, backwards, left, new Page<>(query.getLimit()));
+        List<Event> seen = look(owner, start, backwards, left, query);
         boolean digested = query.hasDigest() && format >= KnownCommands.CURSOR_FORMAT;
         Events.Builder page = Events.newBuilder();
         if (digested) {
@@ -57,14 +57,18 @@ record EventPages(Past past) {
                 .build();
     }
 
-    private List<Event> look(Party owner, long start, boolean backwards, long left, Page<Event> page) {
+    /** Most events are orders, so at first only as many are read as orders are wanted. */
+    private List<Event> look(Party owner, long start, boolean backwards, long left, EventsQuery query) {
+        Page<Event> page = new Page<>(query.getLimit());
         int count = (int) Math.min(left, page.room());
         EntryRange range = new EntryRange(backwards ? start - count : start + 1, count, backwards);
-        while (range.count() > 0 && !page.isFull()) {
-            List<Entry> entries = past.entries(owner, range);
-            for (int i = 0; i < entries.size() && !page.isFull(); i++) {
+        long orders = query.getMostOrders() == 0 ? Long.MAX_VALUE : Integer.toUnsignedLong(query.getMostOrders());
+        while (range.count() > 0 && !page.isFull() && orders > 0) {
+            List<Entry> entries = past.entries(owner, page.items().isEmpty() ? range.atMost(orders) : range);
+            for (int i = 0; i < entries.size() && !page.isFull() && orders > 0; i++) {
                 Event event = eventOf(range.sequenceAt(i), entries.get(i));
                 page.add(event, event.getSerializedSize());
+                orders -= event.getEntry().getKind() == Entry.Kind.ORDER ? 1 : 0;
             }
             range = range.after(entries.size());
         }

@@ -87,6 +87,7 @@ final class Queries {
         long end = query.getNewestFirst() ? 0 : owner.entries.size() + 1;
         long at = query.getNewestFirst() && query.getCursor() == 0 ? owner.entries.size() + 1 : query.getCursor();
         Events.Builder events = Events.newBuilder().setNext(query.getCursor());
+        int orders = 0;
         for (int looked = 0; looked < query.getLimit() && at + step != end; looked++) {
             at += step;
             Event.Builder event = event(owner, at);
@@ -97,6 +98,9 @@ final class Queries {
                 events.addEvents(event);
             }
             events.setNext(at);
+            if (event.getEntry().getKind() == Entry.Kind.ORDER && ++orders == query.getMostOrders()) {
+                break;
+            }
         }
         return events.setMore(at + step != end).build();
     }

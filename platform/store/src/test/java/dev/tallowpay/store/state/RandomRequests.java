@@ -66,6 +66,7 @@ final class RandomRequests {
     private final List<Request> written = new ArrayList<>();
 
     private final boolean offers;
+    private final boolean endsAtOrders;
 
     /** Of the latest answer. */
     private long timeMs;
@@ -77,6 +78,7 @@ final class RandomRequests {
     /** Makes only what the format has. */
     RandomRequests(Random random, int format) {
         this.random = random;
+        endsAtOrders = format == KnownCommands.NEWEST_FORMAT;
         offers = format >= KnownCommands.MARKET_FORMAT;
         newCheckout();
     }
@@ -180,14 +182,17 @@ final class RandomRequests {
                 Request.newBuilder()
                         .setIfSettled(confinedTo(owner).getCommand().getWrite())
                         .build();
-            default ->
-                query(about(owner)
-                        .setEvents(EventsQuery.newBuilder()
-                                .setCursor(random.nextInt(1 << random.nextInt(6)))
-                                .setLimit(random.nextInt(1 << random.nextInt(9)))
-                                .setNewestFirst(random.nextBoolean())
-                                .setOrdersOnly(random.nextBoolean())));
+            default -> query(about(owner).setEvents(events()));
         };
+    }
+
+    private EventsQuery.Builder events() {
+        EventsQuery.Builder events = EventsQuery.newBuilder()
+                .setCursor(random.nextInt(1 << random.nextInt(6)))
+                .setLimit(random.nextInt(1 << random.nextInt(9)))
+                .setNewestFirst(random.nextBoolean())
+                .setOrdersOnly(random.nextBoolean());
+        return events.setMostOrders(endsAtOrders ? events.getLimit() % 4 : 0);
     }
 
     private void editCatalog(Write.Builder write) {

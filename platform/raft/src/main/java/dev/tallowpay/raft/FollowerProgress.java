@@ -35,6 +35,7 @@ final class FollowerProgress {
     private long pipeline;
 
     private boolean heartbeatDue;
+    private boolean sentAll;
     private long sentRound;
     private long echoedRound;
 
@@ -108,6 +109,11 @@ final class FollowerProgress {
         return eligible && match > 0;
     }
 
+    /** Whether its last flush left nothing to send, and nothing but new entries and reads has come since. */
+    boolean canWaitForTick() {
+        return sentAll && !probing && !heartbeatDue;
+    }
+
     void tick() {
         heartbeatDue = true;
         if (match >= log.commit()) {
@@ -176,6 +182,7 @@ final class FollowerProgress {
             }
             stream(entries, readRound);
         }
+        sentAll = next > through;
         if (heartbeatDue || sentRound < readRound) {
             send(List.of(), readRound);
         }

@@ -1,6 +1,8 @@
 package dev.tallowpay.raft;
 
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everybody whom a leader feeds: the other members, and as learners, whoever else its host knows of. */
 final class Followers {
+    private static final Comparator<FollowerProgress> BY_MATCH = Comparator.comparingLong(FollowerProgress::match);
+
     private final Member member;
     private final Map<Integer, FollowerProgress> feeds = new TreeMap<>();
 
@@ -94,6 +98,21 @@ final class Followers {
                 || all.stream().allMatch(lost -> quorum.intersectedBy(holds.and(voter -> voter != lost)));
     }
 
+    /** The voter that has the least, if the rest are a quorum and have all that is committed. One that is slow soon has the least. */
+    private @Nullable FollowerProgress leastNeeded() {
+        if (voters.isEmpty()) {
+            return null;
+        }
+        FollowerProgress least = Collections.min(voters, BY_MATCH);
+        return reach(
+                        quorum,
+                        true,
+                        feed -> !feed.equals(least)
+                                && feed.match() >= member.log().commit())
+                ? least
+                : null;
+    }
+
     private IntToLongFunction valueOf(long own, ToLongFunction<FollowerProgress> theirs) {
         return id -> id == member.config().self() ? own : theirs.applyAsLong(feedOf(id));
     }
@@ -106,10 +125,13 @@ final class Followers {
      * A replica that cannot stand gets only what a majority of the voters has stored in this term, so its log is never the
      * only one that could win an election. That is what is committed, unless the commit waits for the pending replica.
      */
-    void flush(long openingIndex, long readRound) {
+    void flush(long openingIndex, long readRound, boolean sparing) {
         RaftLog log = member.log();
+        FollowerProgress spared = sparing ? leastNeeded() : null;
         for (FollowerProgress feed : voters) {
-            feed.flush(log.last().index(), readRound);
+            if (!feed.equals(spared) || !feed.canWaitForTick()) {
+                feed.flush(log.last().index(), readRound);
+            }
         }
         for (FollowerProgress feed : others) {
             long stored = majorityOfVoters.highest(valueOf(log.durable(), FollowerProgress::match));

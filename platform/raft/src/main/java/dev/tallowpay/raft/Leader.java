@@ -25,6 +25,7 @@ final class Leader {
     private final long openingIndex;
 
     private long readRound;
+    private boolean sparing;
     /** Nothing commits before {@link Followers#haveFounded}, so a commit tells later leaders that it was so. */
     private boolean founded;
 
@@ -71,6 +72,10 @@ final class Leader {
 
     long beginReadRound() {
         return ++readRound;
+    }
+
+    void spareAFollower(boolean wanted) {
+        sparing = wanted;
     }
 
     long confirmedReadRound() {
@@ -131,7 +136,7 @@ final class Leader {
             changeDue = false;
             reconfiguration.next().ifPresent(this::change);
         }
-        followers.flush(openingIndex, readRound);
+        followers.flush(openingIndex, readRound, sparing && serving() && log.durable() >= log.commit());
         succession.flush();
     }
 

@@ -71,7 +71,9 @@ final class LeadershipTransfer {
     /** Whether this leader is not even half as slow as it must be to hand over. */
     boolean isRemote() {
         return member.delayMicros() < SLOW_MARGIN_MICROS / 2
-                && member.host().delayNanos() / 1_000 < STARVED_MARGIN_MICROS / 2;
+                && (member.host().delayNanos() / 1_000 < STARVED_MARGIN_MICROS / 2
+                        || followers.voters().stream()
+                                .noneMatch(feed -> member.host().isElsewhere(feed.follower())));
     }
 
     /** Hands over to the fittest follower, if there is one. */

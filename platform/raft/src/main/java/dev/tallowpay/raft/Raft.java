@@ -264,6 +264,16 @@ public final class Raft {
         return servingLeader().beginReadRound();
     }
 
+    /**
+     * While this is set, one follower that a commit does not need gets its entries only once a tick, and so syncs seldom. A
+     * commit then waits for the slowest of the others, so the host must clear it as soon as one is late. It ends with the term.
+     */
+    public void spareAFollower(boolean wanted) {
+        if (leader != null) {
+            leader.spareAFollower(wanted);
+        }
+    }
+
     public long confirmedReadRound() {
         return leader == null ? 0 : leader.confirmedReadRound();
     }

@@ -31,6 +31,7 @@ final class Group {
     private long snapshots;
     private long ticks;
     private boolean mayRest;
+    private boolean spares;
     private Consumer<Letter> eavesdropper = _ -> {};
 
     /** Each process's clock runs fast or slow by up to {@code clockSkew}, a fraction. */
@@ -157,6 +158,15 @@ final class Group {
 
     boolean mayRest() {
         return mayRest;
+    }
+
+    /** The leaders then spare a follower all the time, even while a commit is late. */
+    void spareFollowers() {
+        spares = true;
+    }
+
+    boolean spares() {
+        return spares;
     }
 
     void countTick() {

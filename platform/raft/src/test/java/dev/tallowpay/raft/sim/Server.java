@@ -127,6 +127,7 @@ final class Server implements Host {
 
     private void endTurn() {
         long commit = raft.commitIndex();
+        raft.spareAFollower(group.spares());
         raft.flush();
         obligations.flushed(commit);
         if (rested && !raft.rests()) {

@@ -105,7 +105,8 @@ public final class RevocationFollower {
         if (!begun) {
             begun = true;
             begunAt = node.loop().nanos();
-            node.loop().every(PERIOD, this::askForHeads);
+            // The gateways of a machine ask together, so that each shard is asked once for them all.
+            node.loop().atEveryBeat(PERIOD, 0, this::askForHeads);
             askForHeads();
         }
     }

@@ -1,6 +1,7 @@
 package dev.tallowpay.rpc;
 
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One slot of the cluster. Its process may come and go; the slot and its address stay.
@@ -13,6 +14,21 @@ public record Peer(Tier tier, int index, InetSocketAddress address, int id) {
     /** Outside a real cluster. */
     public Peer(Tier tier, int index, InetSocketAddress address) {
         this(tier, index, address, 0);
+    }
+
+    /** Each message is looked up by its peer, and a record's own methods are slow until the second compiler has seen them. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Peer peer
+                && index == peer.index
+                && id == peer.id
+                && tier == peer.tier
+                && address.equals(peer.address);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * index + tier.ordinal();
     }
 
     public String name() {

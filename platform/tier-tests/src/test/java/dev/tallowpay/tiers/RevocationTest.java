@@ -157,10 +157,12 @@ class RevocationTest {
             for (int i = 0; i < 80; i++) {
                 started(world, i % 8);
             }
+            // The word that they got at their start may still answer their first poll.
+            world.time.pass(Duration.ofMillis(1_500));
             int before = world.served(Query.KindCase.REVOCATIONS);
             world.time.pass(Duration.ofSeconds(10));
 
-            assertThat(world.served(Query.KindCase.REVOCATIONS) - before).isBetween(4 * 10, 4 * 26);
+            assertThat(world.served(Query.KindCase.REVOCATIONS) - before).isBetween(4 * 10, 4 * 11);
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class ArchiveMoves implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ArchiveMoves.class.getName());
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+    private static final Duration LOOK_FOR_THE_FIRST_EVERY = Duration.ofSeconds(2);
     private static final Duration LONGEST_REST = Duration.ofMinutes(1);
 
     private final SegmentArchive archive;
@@ -74,7 +75,7 @@ final class ArchiveMoves implements AutoCloseable {
             while (!closed) {
                 long specVersion = archive.specVersion();
                 location().ifPresent(now -> follow(now, specVersion));
-                Thread.sleep(LOOK_EVERY);
+                Thread.sleep(present.isEmpty() ? LOOK_FOR_THE_FIRST_EVERY : LOOK_EVERY);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

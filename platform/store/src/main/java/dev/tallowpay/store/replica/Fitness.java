@@ -40,7 +40,7 @@ record Fitness(
         }
         boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode() || group.drained();
         long lag = Math.max(hampered ? HAMPERED_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
-        long machine = Math.max(ticker.starvationNanos(), SlowLinks.delayNanos(peers.lagsNanos()));
-        return Math.max(machine, lag);
+        long network = peers.allAreElsewhere() ? SlowLinks.delayNanos(peers.lagsNanos()) : 0;
+        return Math.max(Math.max(ticker.starvationNanos(), network), lag);
     }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -26,6 +27,7 @@ final class Peers {
     private final Map<Integer, Long> heardAtNanos = new HashMap<>();
 
     private Map<Integer, Peer> others = Map.of();
+    private Set<Integer> elsewhere = Set.of();
     private @Nullable Peer ofOtherCluster;
 
     Peers(Node node, GroupView group) {
@@ -39,6 +41,11 @@ final class Peers {
         others = roster.holders(shard()).stream()
                 .filter(holder -> holder.id() != self())
                 .collect(Collectors.toMap(Holder::id, Holder::peer));
+        elsewhere = others.entrySet().stream()
+                .filter(other ->
+                        !other.getValue().isOnLoopback() && !other.getValue().sharesMachineWith(node.self()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     int shard() {
@@ -54,15 +61,17 @@ final class Peers {
     }
 
     boolean isElsewhere(int replica) {
-        Peer peer = others.get(replica);
-        return peer != null && !peer.isOnLoopback() && !peer.sharesMachineWith(node.self());
+        return elsewhere.contains(replica);
     }
 
-    /** How much each link to another replica lags. One within this machine says nothing of its network. */
+    /** A link within this machine says nothing of its network. */
+    boolean allAreElsewhere() {
+        return elsewhere.size() == others.size();
+    }
+
+    /** How much each link to another replica lags. */
     LongStream lagsNanos() {
-        return others.entrySet().stream()
-                .mapToLong(
-                        other -> isElsewhere(other.getKey()) ? node.messenger().lagNanos(other.getValue()) : 0);
+        return others.values().stream().mapToLong(node.messenger()::lagNanos);
     }
 
     /** This replica, and those that have lately sent it anything. */

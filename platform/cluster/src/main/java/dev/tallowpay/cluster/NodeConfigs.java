@@ -11,10 +11,12 @@ import dev.tallowpay.node.config.LinkConfig;
 import dev.tallowpay.node.config.NodeConfig;
 import dev.tallowpay.node.config.PendingEdit;
 import dev.tallowpay.node.config.Tls;
+import dev.tallowpay.rpc.Beat;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Writes the files that nodes start from. They hold what belongs to this machine; all else comes from the view. */
@@ -85,9 +87,18 @@ public final class NodeConfigs {
                 cluster.topology().publicAdmin(),
                 plan.retryShare(),
                 plan.turnPause(),
+                beat(cluster),
                 Optional.of(new PendingEdit(
                                 cluster.view().getSpecVersion(),
                                 cluster.topology().shared()))
                         .filter(_ -> folder.topologies().awaitsApply()));
+    }
+
+    /** The gateways' pause, if it is long enough and all nodes go by this machine's clock. */
+    private static Duration beat(Cluster cluster) {
+        Duration pause = cluster.topology().tier(Tier.GATEWAY).turnPause();
+        return pause.compareTo(Beat.SHORTEST) >= 0 && cluster.slots().stream().allMatch(cluster::isLocal)
+                ? pause
+                : Duration.ZERO;
     }
 }

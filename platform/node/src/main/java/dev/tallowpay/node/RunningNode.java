@@ -96,7 +96,8 @@ final class RunningNode {
                 views.credentials(),
                 certificates.links(),
                 config.retryShare(),
-                config.turnPause());
+                config.turnPause(),
+                config.beat());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
         Function<Node, TierCode> starter = switch (self.tier()) {
             case GATEWAY -> {

@@ -77,6 +77,11 @@ public interface Loop extends Clock, Executor {
         return 0;
     }
 
+    /** The same object on each call, unless the cluster has none. */
+    default Beat beat() {
+        return Beat.none();
+    }
+
     /**
      * From now on, no sleep leaves {@link #previousPoll} older than this; zero lifts the limit. Unlike a timer, that costs
      * nothing while the loop turns anyway.

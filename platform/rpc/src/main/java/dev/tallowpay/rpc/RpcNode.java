@@ -43,7 +43,11 @@ public final class RpcNode implements Node, LinkPort {
         this.policy = policy;
         this.observer = observer;
         handshake = new Handshake(settings.credentials());
-        loop = new TurnLoop(settings.self().name(), settings.turnPause());
+        loop = new TurnLoop(
+                settings.self().name(),
+                settings.turnPause(),
+                settings.beat(),
+                settings.self().tier());
         roster = settings.roster();
         maps = new MapExchange(loop);
         Peer self = settings.self();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param retryShare the retries per first attempt that this node will take
  * @param turnPause the shortest time from one busy turn of the loop to the next, in which input
  *     gathers into batches
+ * @param beat the length of the cluster's {@link Beat}, or zero
  */
 public record RpcSettings(
         Peer self,
@@ -17,10 +18,11 @@ public record RpcSettings(
         Credentials credentials,
         @Nullable LinkTls tls,
         double retryShare,
-        Duration turnPause) {
-    /** With one link key, and no terms. */
+        Duration turnPause,
+        Duration beat) {
+    /** With one link key, no terms and no beat. */
     public RpcSettings(
             Peer self, Roster roster, byte[] key, @Nullable LinkTls tls, double retryShare, Duration turnPause) {
-        this(self, roster, Credentials.of(key), tls, retryShare, turnPause);
+        this(self, roster, Credentials.of(key), tls, retryShare, turnPause, Duration.ZERO);
     }
 }

@@ -27,12 +27,17 @@ final class Shifts {
     private static final int SHORT_LANE = 3;
 
     private final int places;
+    private final int lanes;
     private final int maxTeam;
     private int posts;
     private int team;
 
-    /** @param places the nodes in the subset, rounded up */
-    Shifts(int places, boolean oneMachine) {
+    /**
+     * @param places the nodes in the subset, rounded up
+     * @param lanes so many equal parts of it each have a post at any load, and gain further ones together
+     */
+    Shifts(int places, int lanes, boolean oneMachine) {
+        this.lanes = lanes;
         this.maxTeam = oneMachine ? MAX_TEAM_ON_ONE_MACHINE : MAX_TEAM;
         this.places = places;
         staffFor(0);
@@ -40,17 +45,23 @@ final class Shifts {
 
     /** @param callsPerS of all callers of the subset together */
     void staffFor(double callsPerS) {
-        posts = rotate() ? (int) Math.clamp(Math.ceil(callsPerS / POST_CALLS_PER_S), 1, places) : places;
+        posts = rotate()
+                ? (int) Math.clamp(lanes * Math.ceil(callsPerS / lanes / POST_CALLS_PER_S), lanes, places)
+                : places;
         team = Math.min(maxTeam, Math.ceilDiv(places, posts));
     }
 
     /** For a stretch that is not a subset. */
     static Shifts none() {
-        return new Shifts(1, false);
+        return new Shifts(1, 1, false);
     }
 
     boolean rotate() {
-        return places > SHORT_LANE;
+        return areWorthIt(places, lanes);
+    }
+
+    static boolean areWorthIt(int places, int lanes) {
+        return places > SHORT_LANE * lanes;
     }
 
     /** Moves a point of the subset, from 0 to 1, to the node that is on duty for it. */

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  * Where every machine runs gateways, pricing and ledgers, a subset is a machine's own nodes, and the sorting is left to the
  * hop to the store, which has to cross the network anyway. Failing that, declared zones with equal shares of those tiers
  * take the machines' place, since they may be far apart. Otherwise the gateways sort, into subsets that they all share.
+ * But where long subsets all lie on one machine, each belongs to a few gateways, and again the ledgers sort: they are fewer.
  */
 final class Subset {
     private static final int NEIGHBOURS = 3;
@@ -68,10 +69,13 @@ final class Subset {
         List<Peer> sharers = roster.tier(self.tier());
         Part ofRing = Part.WHOLE;
         int subsets = 1;
+        int lanes = 1;
         if (roster.keepsCallsLocal()) {
             List<Peer> local = beside(roster, self, ring);
             sharers = beside(roster, self, sharers);
             ofRing = new Part(ring.indexOf(local.getFirst()), local.size(), ring.size());
+        } else if (self.tier() == Tier.GATEWAY && keepsToOneLane(roster, self)) {
+            lanes = roster.subsets();
         } else if (self.tier() == Tier.GATEWAY) {
             subsets = roster.subsets();
             ofRing = Part.one(shard % subsets, subsets);
@@ -79,6 +83,7 @@ final class Subset {
         var shifts = self.tier() == Tier.GATEWAY
                 ? new Shifts(
                         Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
+                        lanes,
                         roster.machinesAreSelfContained() || self.isOnLoopback())
                 : Shifts.none();
         return new Subset(
@@ -88,6 +93,12 @@ final class Subset {
                 subsets,
                 shifts,
                 roster.keepsCallsLocal() ? ofRing.count() : 0);
+    }
+
+    private static boolean keepsToOneLane(Roster roster, Peer gateway) {
+        return gateway.isOnLoopback()
+                && roster.tier(Tier.GATEWAY).size() >= roster.subsets()
+                && Shifts.areWorthIt(roster.tier(Tier.PRICING).size(), roster.subsets());
     }
 
     private static List<Peer> beside(Roster roster, Peer self, List<Peer> peers) {

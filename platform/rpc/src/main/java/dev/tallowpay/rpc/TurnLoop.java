@@ -27,9 +27,12 @@ final class TurnLoop implements Loop {
     private final Thread thread;
     private final ManualIoEventLoop netty;
     private final Gathering gathering;
+    private final Beat beat;
+    private final boolean givesBeat;
     private final long longestPauseNanos;
     private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
     private long pollAgeLimitNanos;
+    private long pausedNanos;
     private long previousPoll = ElapsedClock.SHARED.nanos();
     private double pressure = 1;
     private double machinePressure;
@@ -38,8 +41,15 @@ final class TurnLoop implements Loop {
     private final Standstills standstills = new Standstills(this);
 
     TurnLoop(String name, Duration turnPause) {
-        gathering = new Gathering(turnPause);
-        longestPauseNanos = gathering.longestNanos();
+        this(name, turnPause, Duration.ZERO, Tier.GATEWAY);
+    }
+
+    TurnLoop(String name, Duration turnPause, Duration beatLength, Tier tier) {
+        beat = new Beat(beatLength, tier);
+        givesBeat = tier == Tier.GATEWAY && beatLength.isPositive();
+        // Off the beat a call takes two turns of a gateway, and would wait for both.
+        gathering = new Gathering(givesBeat ? beatLength.dividedBy(2) : turnPause);
+        longestPauseNanos = givesBeat ? beatLength.toNanos() : gathering.longestNanos();
         // Netty keeps its pools of buffers and other objects only for threads of this class.
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(false);
@@ -48,7 +58,7 @@ final class TurnLoop implements Loop {
 
     /** The part of a frame's wait that was spent behind other work. The pause between turns does not grow with overload. */
     long queuedPartOf(long waitedNanos) {
-        return Math.max(0, waitedNanos - longestPauseNanos);
+        return Math.max(0, waitedNanos - Math.max(longestPauseNanos, pausedNanos));
     }
 
     /** So many more calls of this node await their replies, or fewer. */
@@ -84,11 +94,24 @@ final class TurnLoop implements Loop {
                 pressure = gauge.level();
                 machinePressure = gauge.ofMachine();
             }
-            long pause = poll + gathering.nanos(callsInFlight, pressure) - nanos();
-            if (events > 0 && wrote && pause > SHORTEST_PAUSE_NANOS) {
-                LockSupport.parkNanos(pause);
+            pausedNanos = pauseAfter(poll, events > 0 && wrote);
+            if (pausedNanos > SHORTEST_PAUSE_NANOS) {
+                LockSupport.parkNanos(pausedNanos);
             }
         }
+    }
+
+    /** A turn that has slept, or has outlasted its time, has no pause left. */
+    private long pauseAfter(long poll, boolean busy) {
+        long now = nanos();
+        if (givesBeat) {
+            beat.count(callsInFlight, now);
+            if (busy && beat.isKept(now)) {
+                return beat.nextAfter(poll) - now;
+            }
+        }
+        long usual = busy ? poll + gathering.nanos(callsInFlight, pressure) - now : 0;
+        return Math.max(usual, beat.takeNanosToWait(now));
     }
 
     /** After a long sleep, a look that does not wait renews the poll. That is far cheaper than waking twice as often. */
@@ -167,6 +190,11 @@ final class TurnLoop implements Loop {
     @Override
     public void atEndOfTurn(Runnable action) {
         endOfTurn.add(action);
+    }
+
+    @Override
+    public Beat beat() {
+        return beat;
     }
 
     @Override

@@ -2,31 +2,53 @@ package dev.tallowpay.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.rpc.sim.VirtualLoop;
-import dev.tallowpay.rpc.sim.VirtualTime;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BeatTest {
-    private static final Duration PERIOD = Duration.ofMillis(100);
+    private static final long MILLI = 1_000_000;
+    private static final Duration LENGTH = Duration.ofMillis(10);
+
+    private final Beat ofStore = new Beat(LENGTH, Tier.STORE);
 
     @Test
-    void aLoopThatStartsLaterOrIsPausedStillKeepsTheBeatOfTheOthers() {
-        var time = new VirtualTime();
-        List<Long> steady = new ArrayList<>();
-        List<Long> disturbed = new ArrayList<>();
-        new VirtualLoop(time).atEveryBeat(PERIOD, 0.25, () -> steady.add(time.nanos()));
-        time.pass(Duration.ofMillis(137));
-        var loop = new VirtualLoop(time);
-        loop.atEveryBeat(PERIOD, 0.25, () -> disturbed.add(time.nanos()));
-        loop.freeze();
-        time.pass(Duration.ofMillis(555));
-        loop.thaw();
-        time.pass(PERIOD.multipliedBy(3));
+    void gatewaysTurnTogetherAndTheStoreOnceTheirCallsHaveCome() {
+        Beat ofGateway = new Beat(LENGTH, Tier.GATEWAY);
 
-        assertThat(disturbed).as("one late beat, and none made up").hasSize(4);
-        assertThat(steady).containsAll(disturbed.subList(1, 4));
+        assertThat(ofGateway.nextAfter(30 * MILLI)).isEqualTo(40 * MILLI).isEqualTo(ofGateway.nextAfter(39 * MILLI));
+        assertThat(ofGateway.nextAfter(-MILLI)).isZero();
+        assertThat(ofStore.nextAfter(40 * MILLI)).isBetween(44 * MILLI, 45 * MILLI);
+    }
+
+    @Test
+    void onlyACrowdKeepsItAndNotForLong() {
+        ofStore.count(7, 0);
+        assertThat(ofStore.isKept(0)).isFalse();
+
+        ofStore.count(8, 0);
+        ofStore.count(1, 50 * MILLI);
+        assertThat(ofStore.isKept(99 * MILLI)).isTrue();
+        assertThat(ofStore.isKept(100 * MILLI)).isFalse();
+    }
+
+    @Test
+    void aClusterWithoutOneNeverWaits() {
+        Beat none = Beat.none();
+        none.count(1_000, 0);
+        none.awaitNextAfter(0);
+
+        assertThat(none.isKept(0)).isFalse();
+        assertThat(none.takeNanosToWait(0)).isZero();
+    }
+
+    @Test
+    void aWaitHoldsForOneTurnAndNeverForALaterBeat() {
+        ofStore.count(100, 5 * MILLI);
+        ofStore.awaitNextAfter(5 * MILLI);
+        assertThat(ofStore.takeNanosToWait(8 * MILLI)).isEqualTo(ofStore.nextAfter(8 * MILLI) - 8 * MILLI);
+        assertThat(ofStore.takeNanosToWait(8 * MILLI)).isZero();
+
+        ofStore.awaitNextAfter(5 * MILLI);
+        assertThat(ofStore.takeNanosToWait(15 * MILLI)).isNegative();
     }
 }

@@ -129,16 +129,21 @@ class SubsetTest {
     }
 
     @Test
-    void onOneMachineFourNodesOfASubsetCarryThePeak() {
+    void onOneMachineAGatewaySendsThePeakOfAllShardsToOneTeamOfFour() {
         Roster roster = roster(40, 120, 10, InetAddress.getLoopbackAddress());
-        Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).getLast(), Tier.PRICING, 1);
-        subset.carry(2_000);
-
-        assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> subset.preferred(0.5, millis)))
-                .containsOnly(12, 13, 14, 15);
-        assertThat(IntStream.rangeClosed(12, 15).map(place -> subset.detour(place, 2)))
-                .as("where their calls spill to")
-                .containsOnly(12, 13, 14, 15);
+        for (int shard = 0; shard < roster.shards(); shard++) {
+            Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).get(7), Tier.PRICING, shard);
+            // A stall, the peak, and the catching up.
+            for (int callsPerS : List.of(0, 2_000, 3_000)) {
+                subset.carry(callsPerS);
+                assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> subset.preferred(0.5, millis)))
+                        .containsOnly(12, 13, 14, 15);
+            }
+            assertThat(IntStream.rangeClosed(12, 15).map(place -> subset.detour(place, 2)))
+                    .as("where their calls spill to")
+                    .containsOnly(12, 13, 14, 15);
+        }
+        assertThat(onDuty(roster, 2_000)).hasSize(10);
     }
 
     @Test

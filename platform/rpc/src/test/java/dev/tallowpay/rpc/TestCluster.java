@@ -29,8 +29,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     RpcNode start(Tier tier, int index, Credentials credentials, double retryShare) {
-        return start(
-                new RpcSettings(roster.tier(tier).get(index), roster, credentials, null, retryShare, Duration.ZERO));
+        return start(new RpcSettings(
+                roster.tier(tier).get(index), roster, credentials, null, retryShare, Duration.ZERO, Duration.ZERO));
     }
 
     RpcNode start(Peer self, Roster own) {

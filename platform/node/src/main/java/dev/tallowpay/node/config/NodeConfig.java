@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param views the {@link dev.tallowpay.node.control.ViewFolder}
  * @param dataDir where a replica keeps its data
  * @param publicAdmin whether the admin port listens on the node's own address in place of loopback
+ * @param beat the length of the cluster's {@link dev.tallowpay.rpc.Beat}, or zero
  */
 public record NodeConfig(
         int id,
@@ -34,6 +35,7 @@ public record NodeConfig(
         boolean publicAdmin,
         double retryShare,
         Duration turnPause,
+        Duration beat,
         Optional<PendingEdit> edit) {
     private static final String EDIT = "edit.";
     private static final String EDITED_SPEC = "edited.spec";
@@ -49,6 +51,7 @@ public record NodeConfig(
         keys.setProperty("admin.public", Boolean.toString(publicAdmin));
         keys.setProperty("retry.share", Double.toString(retryShare));
         keys.setProperty("turn.pause.nanos", Long.toString(turnPause.toNanos()));
+        keys.setProperty("beat.nanos", Long.toString(beat.toNanos()));
         keys.setProperty("address", link.address());
         keys.setProperty("link.key", link.keyFile().toString());
         keys.setProperty(
@@ -100,6 +103,7 @@ public record NodeConfig(
                 Boolean.parseBoolean(get(keys, "admin.public")),
                 Double.parseDouble(get(keys, "retry.share")),
                 Duration.ofNanos(Long.parseLong(get(keys, "turn.pause.nanos"))),
+                Duration.ofNanos(Long.parseLong(keys.getProperty("beat.nanos", "0"))),
                 Optional.ofNullable(keys.getProperty(EDITED_SPEC))
                         .map(version ->
                                 new PendingEdit(Long.parseLong(version), SharedSettings.of(under(keys, EDIT)))));

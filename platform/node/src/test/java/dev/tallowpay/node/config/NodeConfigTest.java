@@ -35,6 +35,7 @@ class NodeConfigTest {
                 true,
                 0.1,
                 Duration.ofNanos(500),
+                Duration.ofMillis(10),
                 Optional.of(new PendingEdit(7, SharedSettings.of(Map.of("cors_origins", "https://a.example")))));
 
         assertThat(NodeConfig.read(Files.writeString(dir.resolve("node"), config.format())))

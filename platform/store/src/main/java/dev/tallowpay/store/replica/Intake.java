@@ -64,7 +64,8 @@ final class Intake {
         this.reads = reads;
         this.cold = cold;
         this.backlog = backlog;
-        this.spacing = new RoundSpacing(node.roster(), node.self(), node.loop().nanos());
+        this.spacing = new RoundSpacing(
+                node.roster(), node.self(), node.loop().beat(), node.loop().nanos());
         this.loop = node.loop();
         this.wake = wake;
     }
@@ -184,6 +185,7 @@ final class Intake {
             long now = loop.nanos();
             long wait = atOnce || writes.fillEntry() ? 0 : spacing.nanosToWait(now);
             if (wait == 0) {
+                raft.spareAFollower(spacing.maySpareAFollower(backlog.requests(), now));
                 spacing.beginRound(now, loop.pressure());
                 writes.propose(clock);
                 reads.beginRound();
@@ -195,6 +197,7 @@ final class Intake {
                 });
             }
         }
+        spacing.restIfNoneIsUnderWay(backlog.requests());
     }
 
     /** Sends off what has gathered, and takes nothing more. */

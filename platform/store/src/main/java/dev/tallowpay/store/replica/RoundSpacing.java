@@ -1,5 +1,6 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.rpc.Beat;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
@@ -8,7 +9,7 @@ import java.util.List;
 /**
  * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced out when
  * CPU is short. Even then a lone caller hardly waits, and a crowd shares the cost. With CPU to spare, only
- * a crowd waits, and only briefly. Use on the loop.
+ * a crowd waits, and only briefly. A cluster that has a {@link Beat} makes one round of a crowd in each. Use on the loop.
  */
 final class RoundSpacing {
     private static final long PER_REQUEST_NANOS = 1_000_000;
@@ -34,13 +35,15 @@ final class RoundSpacing {
     private final long leastNanos;
     private final long maxForRequestsNanos;
 
+    private final Beat beat;
     private long beganAt;
     private long dueAt;
     private long gathered;
     private long lookedAt;
     private long gatheredAtLook;
 
-    RoundSpacing(Roster roster, Peer self, long now) {
+    RoundSpacing(Roster roster, Peer self, Beat beat, long now) {
+        this.beat = beat;
         beganAt = now;
         dueAt = now;
         lookedAt = now;
@@ -60,6 +63,9 @@ final class RoundSpacing {
 
     /** 0 if a round may begin now. Otherwise ask again by then. */
     long nanosToWait(long now) {
+        if (beat.isKept(now)) {
+            return Math.max(0, beat.nextAfter(beganAt) - now);
+        }
         long left = beganAt + Math.min(MAX_FOR_A_THRONG_NANOS, maxForRequestsNanos) - now;
         boolean thronged = (gathered - gatheredAtLook) * CROWD_NANOS >= THRONG * Math.max(CROWD_NANOS, now - lookedAt);
         if (now - dueAt >= 0 && left > 0 && thronged) {
@@ -70,7 +76,24 @@ final class RoundSpacing {
         return Math.max(0, dueAt - now);
     }
 
+    /**
+     * Unless a round is under way, the requests of the next one may as well gather in their sockets.
+     *
+     * @param requests all that are still to be answered
+     */
+    void restIfNoneIsUnderWay(int requests) {
+        if (requests <= gathered) {
+            beat.awaitNextAfter(beganAt);
+        }
+    }
+
+    /** Only where rounds keep a beat, so that the next finds out soon if a follower is late. The requests are as above. */
+    boolean maySpareAFollower(int requests, long now) {
+        return beat.isKept(now) && requests <= gathered;
+    }
+
     void beginRound(long now, double pressure) {
+        beat.count(gathered, now);
         beganAt = now;
         dueAt = now + nanosAfter(gathered, pressure);
         lookedAt = now;

@@ -2,11 +2,13 @@ package dev.tallowpay.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.rpc.Beat;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -63,11 +65,38 @@ class RoundSpacingTest {
         assertThat(now).isEqualTo(millis * MILLI);
     }
 
+    @Test
+    void onABeatACrowdHasOneRoundInEachAndALoneCallerIgnoresIt() {
+        Beat beat = new Beat(Duration.ofMillis(10), Tier.STORE);
+        RoundSpacing spacing = spacing(6, _ -> "127.0.0.1", beat);
+        spacing.countRequest();
+        spacing.beginRound(0, 1);
+        spacing.countRequest();
+        assertThat(spacing.nanosToWait(MILLI)).isZero();
+        assertThat(spacing.maySpareAFollower(1, MILLI)).isFalse();
+
+        IntStream.range(0, 50).forEach(_ -> spacing.countRequest());
+        spacing.beginRound(13 * MILLI, 1);
+        spacing.countRequest();
+
+        long due = beat.nextAfter(13 * MILLI);
+        assertThat(spacing.nanosToWait(14 * MILLI)).isEqualTo(due - 14 * MILLI);
+        assertThat(spacing.nanosToWait(due)).isZero();
+        assertThat(spacing.maySpareAFollower(1, due)).isTrue();
+        assertThat(spacing.maySpareAFollower(52, due))
+                .as("the last round is late")
+                .isFalse();
+    }
+
     private static RoundSpacing spacing(int replicas, IntFunction<String> address) {
+        return spacing(replicas, address, Beat.none());
+    }
+
+    private static RoundSpacing spacing(int replicas, IntFunction<String> address, Beat beat) {
         List<Peer> peers = IntStream.range(0, replicas)
                 .mapToObj(index -> new Peer(
                         Tier.STORE, index, new InetSocketAddress(InetAddress.ofLiteral(address.apply(index)), 1)))
                 .toList();
-        return new RoundSpacing(new Roster(peers), peers.getFirst(), 0);
+        return new RoundSpacing(new Roster(peers), peers.getFirst(), beat, 0);
     }
 }

@@ -1,0 +1,1 @@
+# One beat for a crowded machine

@@ -211,6 +211,13 @@ public final class ConvertingStateMachine implements StateMachine {
     }
 
     @Override
+    public void awaitFlush() {
+        if (old == null) {
+            next.awaitFlush();
+        }
+    }
+
+    @Override
     public long durableIndex() {
         return next.isOpen()
                 ? next.durableIndex()

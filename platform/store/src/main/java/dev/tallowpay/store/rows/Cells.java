@@ -44,8 +44,8 @@ final class Cells {
     private static final int MISSING = SHOPPER << 1;
     private static final int FLAGS = SHOPPER | MISSING;
 
-    /** A large cache takes its memory in whole huge pages. */
-    private static final int LARGE_PAGE_BYTES = 8 << 20;
+    /** A large cache takes its memory a huge page at a time. Applying waits while that is zeroed. */
+    private static final int LARGE_PAGE_BYTES = 2 << 20;
 
     private static final int SMALL_PAGE_BYTES = 64 << 10;
     private static final int LEAST_PAGES = 3;
@@ -64,7 +64,7 @@ final class Cells {
 
     Cells(long budgetBytes, Arena memory) {
         this.memory = memory;
-        int pageBytes = budgetBytes < 16L * LARGE_PAGE_BYTES ? SMALL_PAGE_BYTES : LARGE_PAGE_BYTES;
+        int pageBytes = budgetBytes < 64L * LARGE_PAGE_BYTES ? SMALL_PAGE_BYTES : LARGE_PAGE_BYTES;
         pages = new RawMemory[(int) Math.max(LEAST_PAGES, Math.min(budgetBytes, MOST_CELLS * BYTES) / pageBytes)];
         pageBits = Integer.numberOfTrailingZeros(pageBytes / BYTES);
         free = new CellSet(most());

@@ -107,6 +107,17 @@ final class Flusher implements AutoCloseable {
     /** Takes note of a flush that has ended, and starts one that is due. Call it between entries. */
     void poll() {
         long now = System.nanoTime();
+        noteEnd(now);
+        if (durableIndex < shard.appliedIndex()
+                && schedule.isDue(fullness(), storage.recent().hasOnlyTheOpenSegment(), now)) {
+            hurry.countDown();
+            if (flush == null) {
+                begin(Duration.ZERO, false);
+            }
+        }
+    }
+
+    private void noteEnd(long now) {
         if (flush != null && flush.failure().isDone()) {
             IOException failure = await(flush);
             if (failure != null && now - flush.startNanos() >= RETRY_NANOS) {
@@ -115,13 +126,6 @@ final class Flusher implements AutoCloseable {
         }
         if (flush == null) {
             reopenIfDue(now);
-        }
-        if (durableIndex < shard.appliedIndex()
-                && schedule.isDue(fullness(), storage.recent().hasOnlyTheOpenSegment(), now)) {
-            hurry.countDown();
-            if (flush == null) {
-                begin(Duration.ZERO, false);
-            }
         }
     }
 
@@ -132,7 +136,7 @@ final class Flusher implements AutoCloseable {
      * @param byAll every replica does so after this entry, so each writes at a time of its own
      */
     <T> Optional<CompletableFuture<T>> flushAndThen(boolean byAll, Look<T> look) {
-        poll();
+        noteEnd(System.nanoTime());
         if (flush == null) {
             begin(byAll ? schedule.drawPause() : Duration.ZERO, true);
         }
@@ -156,6 +160,13 @@ final class Flusher implements AutoCloseable {
                     }
                 },
                 thread));
+    }
+
+    /** One that has failed stays, to be tried again. */
+    void awaitFlush() {
+        if (flush != null) {
+            await(flush);
+        }
     }
 
     /** Blocks until everything applied is on disk, in rows. */

@@ -314,6 +314,11 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
+    public void awaitFlush() {
+        opened().flusher().awaitFlush();
+    }
+
+    @Override
     public void restore(Path checkpoint, BooleanSupplier mayWait) throws IOException {
         // Opening would make an empty database of a folder that has none.
         if (!Files.exists(checkpoint.resolve("CURRENT"))) {

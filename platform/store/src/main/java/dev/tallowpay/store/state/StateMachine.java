@@ -150,11 +150,18 @@ public interface StateMachine extends AutoCloseable {
     /** The same without waiting. It begins nothing while a flush is under way. */
     Optional<CompletableFuture<Path>> beginCheckpoint(Path folder);
 
-    /** The same for a state that is serving: it waits only if a flush is under way. It yields the applied index. */
+    /** Blocks until the flush under way, if any, has worked or failed. */
+    default void awaitFlush() {}
+
+    /** A checkpoint of a state that is serving: it waits only for a flush that is under way, and not for its own. It yields the applied index. */
     default CompletableFuture<Long> checkpointSoon(Path folder) {
         long index = appliedIndex();
         try {
             Optional<CompletableFuture<Path>> begun = beginCheckpoint(folder);
+            if (begun.isEmpty()) {
+                awaitFlush();
+                begun = beginCheckpoint(folder);
+            }
             return begun.isPresent()
                     ? begun.get().thenApply(_ -> index)
                     : CompletableFuture.completedFuture(checkpoint(folder));

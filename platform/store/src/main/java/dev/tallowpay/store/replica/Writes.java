@@ -7,15 +7,12 @@ import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
-import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.requests.Answers;
-import dev.tallowpay.store.state.EntryWriter;
 import dev.tallowpay.store.state.Prepared;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,10 +21,6 @@ import java.util.Optional;
  * cannot: if leadership is lost, the next leader may yet commit it.
  */
 final class Writes {
-    private static final int MAX_ENTRY_BYTES = 256 << 10;
-
-    private static final int USUAL_MOST_WRITES = 2048;
-
     /** More would not make a slow disk faster, and would leave more writes unknown when a leader fails. */
     static final int MAX_UNCOMMITTED_ENTRIES = 4;
 
@@ -43,9 +36,14 @@ final class Writes {
     private final GroupClock wallClock;
     private final TokenFloor floor;
     private final ReplicaMetrics metrics;
-    private final EntryWriter entries = new EntryWriter();
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
+
+    /** Between two entries, it has the first of the waiting writes, or all of them. */
+    private final NextEntry next = new NextEntry();
+
+    /** A refusal can bring another write at once, which must then be checked like the rest. */
+    private boolean takingMore;
 
     /** How many of the waiting writes did not fit into the last entry. */
     private int passedOver;
@@ -77,6 +75,9 @@ final class Writes {
             backlog.reply(write, new Reply.Answer(invalid.toByteArray()));
         } else {
             write.logAs(ready.command());
+            if (!takingMore && next.size() == waiting.size() && !next.isFull()) {
+                next.add(write);
+            }
             waiting.addLast(write);
             waitingBytes += write.bytes();
         }
@@ -89,7 +90,7 @@ final class Writes {
 
     /** Whether waiting longer would not make the next entry any larger. */
     boolean fillEntry() {
-        return waitingBytes >= MAX_ENTRY_BYTES;
+        return waitingBytes >= NextEntry.MAX_BYTES;
     }
 
     private Request nextWaiting() {
@@ -115,40 +116,40 @@ final class Writes {
     private void proposeEntry(LogClock clock) {
         chargePassedOver();
         Batch.Builder batch = wallClock.date(gate.newBatch());
-        Fence fence = new Fence(clock, batch);
-        int most = Math.min(waiting.size(), USUAL_MOST_WRITES);
-        List<Request> requests = new ArrayList<>(most);
-        List<byte[]> commands = new ArrayList<>(most);
-        boolean clockSettled = wallClock.isSettled();
-        // Reading the clock for each would keep their misses of the processor's cache from overlapping.
         long now = node.loop().nanos();
-        WorkObserver observer = node.observer();
-        for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
-            Request write = nextWaiting();
-            if (write.expiredAt(now)) {
-                backlog.refuse(write, Cause.EXPIRED);
-                continue;
-            }
-            if (floor.refuses(write.tokenKey())) {
-                backlog.refuse(write, Cause.KEY_RETIRED);
-                continue;
-            }
-            if (!clockSettled && wallClock.mustWait(write.body())) {
-                backlog.reply(write, NOT_NOW);
-                continue;
-            }
-            observer.started(WorkObserver.Work.LOG_APPEND, write.context(), now);
-            fence.expect(write.deadlineNanos());
-            commands.add(write.body());
-            requests.add(write);
-            bytes += write.bytes();
+        boolean clockSettled = wallClock.isSettled();
+        if (!clockSettled || !next.holdsAt(now, floor)) {
+            next.clear();
         }
+        for (int i = 0; i < next.size(); i++) {
+            waiting.removeFirst();
+        }
+        waitingBytes -= next.bytes();
+        takeMore(now, clockSettled);
         passedOver = waiting.size();
-        if (!requests.isEmpty()) {
-            entries.write(fence, batch.getFormat(), commands);
+        if (next.size() > 0) {
+            Fence fence = new Fence(clock, batch);
+            List<Request> requests = next.writeTo(fence, batch.getFormat(), node.observer(), now);
             proposed.addLast(new Proposal(raft.propose(fence.seal(node.loop()::nanos)), raft.term(), requests));
             metrics.proposed(requests.size());
         }
+    }
+
+    private void takeMore(long now, boolean clockSettled) {
+        takingMore = true;
+        while (!next.isFull() && !waiting.isEmpty()) {
+            Request write = nextWaiting();
+            if (write.expiredAt(now)) {
+                backlog.refuse(write, Cause.EXPIRED);
+            } else if (floor.refuses(write.tokenKey())) {
+                backlog.refuse(write, Cause.KEY_RETIRED);
+            } else if (!clockSettled && wallClock.mustWait(write.body())) {
+                backlog.reply(write, NOT_NOW);
+            } else {
+                next.add(write);
+            }
+        }
+        takingMore = false;
     }
 
     /** Waiting for the next entry is the disk's pace. Waiting because that entry was full is queueing. */
@@ -163,8 +164,8 @@ final class Writes {
 
     /** The requests that wait for this committed entry. Another leader's entry at the same index has none. */
     List<Request> take(long index, long term) {
-        Proposal next = proposed.peekFirst();
-        return next != null && next.index() == index && next.term() == term
+        Proposal first = proposed.peekFirst();
+        return first != null && first.index() == index && first.term() == term
                 ? proposed.removeFirst().requests()
                 : List.of();
     }
@@ -177,15 +178,20 @@ final class Writes {
     void refuseExpired(long now) {
         while (!waiting.isEmpty() && waiting.getFirst().expiredAt(now)) {
             passedOver = Math.max(0, passedOver - 1);
-            backlog.refuse(nextWaiting(), Cause.EXPIRED);
+            refuseFirst(Cause.EXPIRED);
         }
     }
 
     void refuseWaiting() {
         passedOver = 0;
         while (!waiting.isEmpty()) {
-            backlog.refuse(nextWaiting(), Cause.UNAVAILABLE);
+            refuseFirst(Cause.UNAVAILABLE);
         }
+    }
+
+    private void refuseFirst(Cause cause) {
+        next.clear();
+        backlog.refuse(nextWaiting(), cause);
     }
 
     void abandonProposed() {

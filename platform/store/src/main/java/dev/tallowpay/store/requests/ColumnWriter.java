@@ -38,10 +38,15 @@ final class ColumnWriter {
         noise = new Column(expectedBytes);
     }
 
-    /** Returns the columns, with room for so many bytes before and after them, and is ready for the next. */
-    Span finish(int margin) {
-        Span plain = text.take();
-        Span rest = noise.take();
+    void clear() {
+        text.at = 0;
+        noise.at = 0;
+    }
+
+    /** Returns the columns, with room for so many bytes before and after them. */
+    Span joined(int margin) {
+        Span plain = text.written();
+        Span rest = noise.written();
         int textAt = margin + HEAD_BYTES;
         int room = (int) Zstd.compressBound(plain.length());
         byte[] out = new byte[textAt + room + rest.length() + margin];
@@ -102,10 +107,8 @@ final class ColumnWriter {
             put(span);
         }
 
-        private Span take() {
-            Span all = new Span(bytes, 0, at);
-            at = 0;
-            return all;
+        private Span written() {
+            return new Span(bytes, 0, at);
         }
 
         private void reserve(int count) {

@@ -67,11 +67,6 @@ public final class FlatCheckout {
         return ifItFits(draft);
     }
 
-    /** It reads the beginning, the middle and the end. */
-    public static boolean isRecord(byte[] command) {
-        return RecordLayout.isRecord(command) && RecordLayout.isWhole(command);
-    }
-
     private static @Nullable FlatCheckout ifItFits(RecordLayout.Draft draft) {
         return draft.fits() ? of(draft) : null;
     }

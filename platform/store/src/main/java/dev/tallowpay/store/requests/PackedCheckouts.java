@@ -90,12 +90,17 @@ public final class PackedCheckouts {
         (form == Text.UTF8_FIELD_NUMBER ? out.text : out.noise).put(spelling);
     }
 
-    /** Returns all that was added, and is ready for the next entry. */
-    public ByteString finish() {
+    /** All that was added. */
+    public ByteString packed() {
+        Span packed = out.joined(0);
+        return UnsafeByteOperations.unsafeWrap(packed.array(), 0, packed.length());
+    }
+
+    /** For the next entry. */
+    public void clear() {
         first = null;
         afterMs = 0;
-        Span packed = out.finish(0);
-        return UnsafeByteOperations.unsafeWrap(packed.array(), 0, packed.length());
+        out.clear();
     }
 
     /** The entry's commands in their order, with null for each that is no checkout. */

@@ -73,7 +73,7 @@ public final class Sends {
         }
         Parcel.Builder rest = parcel.toBuilder().clearSends();
         Span packed = PackedSales.write(notices, checksums, place -> rest.addSends(parcel.getSends(place)))
-                .finish(Integer.BYTES);
+                .joined(Integer.BYTES);
         int end = packed.length() - Integer.BYTES;
         INT.set(packed.array(), end, checksum(packed.array(), end));
         return rest.setPacked(UnsafeByteOperations.unsafeWrap(packed.array(), 0, packed.length()))

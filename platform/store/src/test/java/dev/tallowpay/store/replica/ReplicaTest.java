@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,27 @@ class ReplicaTest {
         assertThat(leader.call(increment("k"), Duration.ZERO).join()).isEqualTo(new Reply.Refused(Cause.EXPIRED));
         assertThat(appends).hasValue(0);
         assertThat(shard.count()).isZero();
+    }
+
+    @Test
+    void theWritesBeforeAnExpiredOneAndThoseThatItsRefusalBringsAreEachAppendedOnce() {
+        TestReplica leader = shard.steadyLeader();
+        shard.ask(increment("warm"));
+        AtomicInteger appends = new AtomicInteger();
+        leader.observer = (_, _, _) -> appends.incrementAndGet();
+        Supplier<List<CompletableFuture<Reply>>> many = () -> IntStream.range(0, 100)
+                .mapToObj(i -> leader.callNow(increment("after" + i), AMPLE))
+                .toList();
+
+        List<Reply> brought = join(leader.onLoop(() -> {
+                    var _ = leader.callNow(increment("first"), AMPLE);
+                    return leader.callNow(increment("late"), Duration.ZERO).thenApply(_ -> many.get());
+                })
+                .join());
+
+        assertThat(brought).hasOnlyElementsOfType(Reply.Answer.class);
+        assertThat(appends).hasValue(101);
+        assertThat(shard.count()).isEqualTo(102);
     }
 
     @Test

@@ -257,6 +257,13 @@ final class TestReplica extends ForwardingNode {
         return replies;
     }
 
+    /** On the loop: the replica has the call before this returns. */
+    CompletableFuture<Reply> callNow(Request request, Duration budget) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        handler.join().call(new Call(payment(budget), 0, request.toByteArray()), reply::complete);
+        return reply;
+    }
+
     CompletableFuture<Reply> callWithKey(Request request, int tokenKey) {
         CallContext plain = payment(TestShard.AMPLE);
         return call(

@@ -47,7 +47,8 @@ class PackedEntriesTest {
                     inTime.add(command);
                 }
             }
-            writer.write(fence, KnownCommands.PACKED_LOG_FORMAT, commands);
+            commands.forEach(writer::add);
+            writer.writeTo(fence, KnownCommands.PACKED_LOG_FORMAT);
 
             assertThat(Entries.commandsInTime(Fence.open(fence.seal(() -> STAMP_NANOS))))
                     .containsExactlyElementsOf(inTime);
@@ -88,7 +89,8 @@ class PackedEntriesTest {
     private Batch entryOf(int format, List<byte[]> commands) {
         Fence fence = newFence();
         commands.forEach(_ -> fence.expect(Long.MAX_VALUE));
-        writer.write(fence, format, commands);
+        commands.forEach(writer::add);
+        writer.writeTo(fence, format);
         return Fence.open(fence.seal(() -> STAMP_NANOS));
     }
 

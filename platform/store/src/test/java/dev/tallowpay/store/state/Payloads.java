@@ -17,7 +17,8 @@ public final class Payloads {
     public static ByteString of(Batch.Builder batch, List<byte[]> commands) {
         Fence fence = new Fence(new LogClock(batch.getLogTimeMicros(), 0), batch);
         commands.forEach(_ -> fence.expect(PATIENCE_NANOS));
-        WRITERS.get().write(fence, batch.getFormat(), commands);
+        commands.forEach(WRITERS.get()::add);
+        WRITERS.get().writeTo(fence, batch.getFormat());
         return fence.seal(() -> 0);
     }
 }

@@ -1,11 +1,17 @@
 package dev.tallowpay.store.history;
 
 import com.sun.management.ThreadMXBean;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.history.index.BlockPlace;
+import dev.tallowpay.store.history.segment.BlockFrame;
+import dev.tallowpay.store.history.segment.OwnerPart;
 import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.recent.Market;
 import dev.tallowpay.store.recent.Market.Posting;
+import dev.tallowpay.store.recent.Posted;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -20,7 +26,7 @@ import java.util.function.Predicate;
 final class SealBenchmark {
     private static final int WARM_SEGMENTS = 10;
     private static final int PAGE = 50;
-    private static final int ROUNDS_OF_READS = 4;
+    private static final int ROUNDS_OF_READS = 2;
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final FileHistory history;
@@ -42,6 +48,8 @@ final class SealBenchmark {
                     new Market(Integer.parseInt(args[3]), Market.Ids.valueOf(args[4]), Integer.parseInt(args[5])));
             benchmark.timeSeals(Integer.parseInt(args[2]));
             benchmark.timeReads();
+            benchmark.sweep();
+            print("CPU-ns to read an event for the feed", benchmark.sweep());
         }
     }
 
@@ -103,6 +111,25 @@ final class SealBenchmark {
         }
         double nanos = THREADS.getCurrentThreadCpuTime() - began;
         print("CPU-us to read " + what, nanos / 1e3 / asked.size() * ROUNDS_OF_READS);
+    }
+
+    private double sweep() throws IOException {
+        long began = THREADS.getCurrentThreadCpuTime();
+        BlockSnapshot blocks = history.blocks();
+        FieldWriter scratch = new FieldWriter();
+        long events = 0;
+        for (int slot = 0; slot < Placement.SLOTS; slot++) {
+            for (BlockPlace place : blocks.places(slot, 0, blocks.blocksOf(slot))) {
+                for (BlockFrame.MerchantsPart merchant :
+                        Objects.requireNonNull(blocks.frame(place)).merchants()) {
+                    OwnerPart part = merchant.part();
+                    for (long sequence = part.firstSequence(); sequence < part.endSequence(); sequence++) {
+                        events += Posted.timeOf(part.write(sequence, scratch).lend()) >= Market.BASE_MS ? 1 : 0;
+                    }
+                }
+            }
+        }
+        return (double) (THREADS.getCurrentThreadCpuTime() - began) / events;
     }
 
     private boolean findsItsKey(Posting posting) {

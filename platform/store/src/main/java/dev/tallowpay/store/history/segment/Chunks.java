@@ -32,6 +32,10 @@ final class Chunks {
     }
 
     /** With a '0' for each digit. */
+    static long patternOf(long chunk) {
+        return patternOf(chunk, digitsIn(chunk));
+    }
+
     static long patternOf(long chunk, long digits) {
         return (chunk & ~(digits * 0xFF)) | (digits * '0');
     }

@@ -1,7 +1,11 @@
 package dev.tallowpay.store.history.segment;
 
 import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
+import static dev.tallowpay.store.history.segment.Wire.afterCounted;
+import static dev.tallowpay.store.history.segment.Wire.afterVarint;
+import static dev.tallowpay.store.history.segment.Wire.varint;
 
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.CheckoutFingerprints;
 import dev.tallowpay.store.api.Names;
@@ -18,31 +22,29 @@ final class EntryUnpacker {
 
     private final Words words;
     private final byte[] bytes;
-    private final PackedInput in;
     private final BlockBuffer out = new BlockBuffer(512);
     private @Nullable CheckoutFingerprints fingerprints;
 
-    /** Of the entry that was passed last. Signed numbers stay zigzagged. */
+    /** Of the entry that was passed last. A part that it lacks is where the next is. */
     private int head;
 
-    private long time;
+    private int timeAt;
     private int partyAt;
-    private int role;
     private int lines;
     private int linesAt;
     private long total;
-    private int keyAt;
+    private int referenceAt;
     private int keyHead;
-    private long change;
-    private long transit;
-    private long kind;
-    private long heldChange;
+    private int keyAt;
+    private int requestIdAt;
+    private int fingerprintAt;
+    private int changeAt;
+    private int transitAt;
     private int moreAt;
 
     EntryUnpacker(byte[] bytes, Words words) {
         this.bytes = bytes;
         this.words = words;
-        in = new PackedInput(bytes, 0);
     }
 
     boolean isSettledKey(int at) {
@@ -50,45 +52,46 @@ final class EntryUnpacker {
     }
 
     /** Returns where the next item begins. */
-    int pass(int at) {
-        in.at = at;
-        head = in.unsignedByte();
-        if (isMessage(at)) {
-            in.skipCounted();
-            return in.at;
+    int pass(int from) {
+        if (isMessage(from)) {
+            return afterCounted(bytes, from + 1);
         }
-        in.skip(has(Heads.SERIAL) ? Names.SERIAL_BYTES : 0);
-        time = in.varint();
-        partyAt = in.at;
-        role = words.skip(in);
-        lines = head & Heads.LINES;
-        lines += lines == Heads.LINES ? (int) in.varint() : 0;
-        linesAt = in.at;
-        total = 0;
-        for (int line = 0; line < lines; line++) {
-            total += words.skip(in) * in.varint();
-        }
-        if (has(Heads.REFERENCE)) {
-            words.skip(in);
-        }
+        head = Byte.toUnsignedInt(bytes[from]);
+        timeAt = from + 1 + (has(Heads.SERIAL) ? Names.SERIAL_BYTES : 0);
+        partyAt = afterVarint(bytes, timeAt);
+        referenceAt = passLines(words.after(partyAt));
+        int at = has(Heads.REFERENCE) ? words.after(referenceAt) : referenceAt;
         keyHead = 0;
-        if (has(Heads.KEY)) {
-            keyHead = in.unsignedByte();
-            keyAt = in.at;
-            skipText(keyHead & TEXT_MASK);
-            skipText(requestIdForm());
-            in.skip(fingerprintForm() == Heads.STATED_FINGERPRINT ? CheckoutFingerprints.BYTES : 0);
+        changeAt = has(Heads.KEY) ? passKey(at) : at;
+        transitAt = has(Heads.TOTAL) ? changeAt : afterVarint(bytes, changeAt);
+        moreAt = has(Heads.TRANSIT) ? afterVarint(bytes, transitAt) : transitAt;
+        return has(Heads.MORE) ? afterCounted(bytes, afterCounted(bytes, otherFieldsAt())) : moreAt;
+    }
+
+    private int passLines(int from) {
+        int at = from;
+        lines = head & Heads.LINES;
+        if (lines == Heads.LINES) {
+            lines += (int) varint(bytes, at);
+            at = afterVarint(bytes, at);
         }
-        change = has(Heads.TOTAL) ? encodeZigZag64(role == Party.MERCHANT_FIELD_NUMBER ? -total : total) : in.varint();
-        transit = has(Heads.TRANSIT) ? in.varint() : 0;
-        kind = has(Heads.MORE) ? in.varint() : 0;
-        heldChange = has(Heads.MORE) ? in.varint() : 0;
-        moreAt = in.at;
-        if (has(Heads.MORE)) {
-            in.skipCounted();
-            in.skipCounted();
+        linesAt = at;
+        long sum = 0;
+        for (int left = lines; left > 0; left--) {
+            int priceAt = words.after(at);
+            sum += words.numberOf(at) * varint(bytes, priceAt);
+            at = afterVarint(bytes, priceAt);
         }
-        return in.at;
+        total = sum;
+        return at;
+    }
+
+    private int passKey(int at) {
+        keyHead = Byte.toUnsignedInt(bytes[at]);
+        keyAt = at + 1;
+        requestIdAt = afterText(keyAt, keyHead & TEXT_MASK);
+        fingerprintAt = afterText(requestIdAt, requestIdForm());
+        return fingerprintAt + (fingerprintForm() == Heads.STATED_FINGERPRINT ? CheckoutFingerprints.BYTES : 0);
     }
 
     /** Empty if it has none, or that of its key. */
@@ -109,9 +112,8 @@ final class EntryUnpacker {
             return null;
         }
         pass(at);
-        in.at = keyAt;
         out.size = 0;
-        unpackText(keyHead & TEXT_MASK);
+        unpackText(keyAt, keyHead & TEXT_MASK);
         return out.span();
     }
 
@@ -119,40 +121,56 @@ final class EntryUnpacker {
     Span unpack(int at) {
         int end = pass(at);
         if (isMessage(at)) {
-            in.at = at + 1;
-            int from = in.skipCounted();
+            int from = afterVarint(bytes, at + 1);
             return new Span(bytes, from, end - from);
         }
         CheckoutFingerprints derived = fingerprintForm() >= Heads.DERIVED_FINGERPRINT ? fingerprints() : null;
         out.size = 0;
-        out.number(Entry.KIND_FIELD_NUMBER, kind);
-        out.number(Entry.TIME_MS_FIELD_NUMBER, time);
+        unpackIf(Heads.MORE, Entry.KIND_FIELD_NUMBER, moreAt);
+        out.number(Entry.TIME_MS_FIELD_NUMBER, varint(bytes, timeAt));
         unpackParty(derived);
-        out.makeRoom(0);
-        out.number(Entry.CHANGE_FIELD_NUMBER, change);
-        out.number(Entry.HELD_CHANGE_FIELD_NUMBER, heldChange);
+        out.number(Entry.CHANGE_FIELD_NUMBER, change());
+        unpackIf(Heads.MORE, Entry.HELD_CHANGE_FIELD_NUMBER, afterVarint(bytes, moreAt));
         if (has(Heads.SERIAL)) {
-            out.field(Entry.SERIAL_FIELD_NUMBER, bytes, at + 1, at + 1 + Names.SERIAL_BYTES);
+            out.field(Entry.SERIAL_FIELD_NUMBER, bytes, at + 1, timeAt);
         }
         unpackLines(derived);
-        int reference = has(Heads.REFERENCE) ? unpackName(Entry.REFERENCE_FIELD_NUMBER) : out.size;
+        int reference = has(Heads.REFERENCE) ? unpackName(Entry.REFERENCE_FIELD_NUMBER, referenceAt) : out.size;
         if (derived != null) {
             derived.end(total, out.bytes, reference, out.size);
         }
-        copyMore();
+        if (has(Heads.MORE)) {
+            copyCounted(otherFieldsAt());
+        }
         if (has(Heads.KEY)) {
             unpackKey();
         }
-        out.number(Entry.TRANSIT_MS_FIELD_NUMBER, transit);
-        copyMore();
+        unpackIf(Heads.TRANSIT, Entry.TRANSIT_MS_FIELD_NUMBER, transitAt);
+        if (has(Heads.MORE)) {
+            copyCounted(afterCounted(bytes, otherFieldsAt()));
+        }
         return out.span();
     }
 
+    /** Zigzagged. */
+    private long change() {
+        if (!has(Heads.TOTAL)) {
+            return varint(bytes, changeAt);
+        }
+        return encodeZigZag64(words.numberOf(partyAt) == Party.MERCHANT_FIELD_NUMBER ? -total : total);
+    }
+
+    private void unpackIf(int flag, int field, int varintAt) {
+        if (has(flag)) {
+            out.number(field, varint(bytes, varintAt));
+        }
+    }
+
     private void unpackParty(@Nullable CheckoutFingerprints derived) {
+        int role = words.numberOf(partyAt);
         if (role != 0) {
-            in.at = partyAt;
             int party = out.begin(Entry.COUNTERPARTY_FIELD_NUMBER);
-            int id = unpackName(role);
+            int id = unpackName(role, partyAt);
             if (derived != null) {
                 derived.begin(out.bytes, id, out.size);
             }
@@ -161,83 +179,82 @@ final class EntryUnpacker {
     }
 
     private void unpackLines(@Nullable CheckoutFingerprints derived) {
-        in.at = linesAt;
-        for (int i = 0; i < lines; i++) {
+        for (int at = linesAt; at < referenceAt; ) {
+            int length = words.lengthOf(at);
+            int quantity = words.numberOf(at);
+            int priceAt = words.after(at);
+            out.makeRoom(length);
+            byte[] into = out.bytes;
             int line = out.begin(Entry.LINES_FIELD_NUMBER);
-            int quantity = words.numberOf(in);
-            int sku = unpackName(OrderLine.SKU_FIELD_NUMBER);
+            int sku = length == 0 ? line + 1 : Puts.begin(into, line + 1, OrderLine.SKU_FIELD_NUMBER, length);
+            int to = words.unpack(at, into, sku);
             if (derived != null) {
-                derived.addItem(out.bytes, sku, out.size, quantity);
+                derived.addItem(into, sku, to, quantity);
             }
-            out.size = sku == out.size ? line + 1 : out.size;
-            out.number(OrderLine.QUANTITY_FIELD_NUMBER, Integer.toUnsignedLong(quantity));
-            out.number(OrderLine.PRICE_FIELD_NUMBER, in.varint());
+            to = Puts.number(into, to, OrderLine.QUANTITY_FIELD_NUMBER, Integer.toUnsignedLong(quantity));
+            out.size = to;
+            out.number(OrderLine.PRICE_FIELD_NUMBER, varint(bytes, priceAt));
             out.end(line);
+            at = afterVarint(bytes, priceAt);
         }
     }
 
     private void unpackKey() {
+        out.makeRoom(0);
         int key = out.begin(Entry.KEY_FIELD_NUMBER);
-        in.at = keyAt;
-        unpackText(Key.TEXT_FIELD_NUMBER, keyHead & TEXT_MASK);
-        int requestIdAt = in.at;
+        unpackText(Key.TEXT_FIELD_NUMBER, keyAt, keyHead & TEXT_MASK);
         if (fingerprintForm() == Heads.STATED_FINGERPRINT) {
-            skipText(requestIdForm());
-            out.field(Key.FINGERPRINT_FIELD_NUMBER, bytes, in.at, in.at + CheckoutFingerprints.BYTES);
+            out.field(Key.FINGERPRINT_FIELD_NUMBER, bytes, fingerprintAt, changeAt);
         } else if (fingerprintForm() != Heads.NO_FINGERPRINT) {
             byte[] derived = fingerprints().of(fingerprintForm() - Heads.DERIVED_FINGERPRINT);
             out.field(Key.FINGERPRINT_FIELD_NUMBER, derived, 0, CheckoutFingerprints.BYTES);
         }
-        in.at = requestIdAt;
-        unpackText(Key.REQUEST_ID_FIELD_NUMBER, requestIdForm());
+        unpackText(Key.REQUEST_ID_FIELD_NUMBER, requestIdAt, requestIdForm());
         out.end(key);
     }
 
-    private void unpackText(int field, int form) {
+    private void unpackText(int field, int at, int form) {
         if (form != Heads.NO_TEXT) {
             int text = out.begin(field);
-            unpackText(form);
+            unpackText(at, form);
             out.end(text);
         }
     }
 
-    private void unpackText(int form) {
+    private void unpackText(int at, int form) {
         switch (form) {
-            case Heads.UUID -> out.field(Text.UUID_FIELD_NUMBER, bytes, in.skip(Heads.UUID_BYTES), in.at);
-            case Heads.BASE64URL ->
-                out.field(Text.BASE64URL_FIELD_NUMBER, bytes, in.skip(Heads.BASE64URL_BYTES), in.at);
-            case Heads.ANY_TEXT -> unpackName(words.numberOf(in));
+            case Heads.UUID -> out.field(Text.UUID_FIELD_NUMBER, bytes, at, afterText(at, form));
+            case Heads.BASE64URL -> out.field(Text.BASE64URL_FIELD_NUMBER, bytes, at, afterText(at, form));
+            case Heads.ANY_TEXT -> unpackName(words.numberOf(at), at);
             default -> {}
         }
     }
 
-    private void skipText(int form) {
-        switch (form) {
-            case Heads.UUID -> in.skip(Heads.UUID_BYTES);
-            case Heads.BASE64URL -> in.skip(Heads.BASE64URL_BYTES);
-            case Heads.ANY_TEXT -> words.skip(in);
-            default -> {}
-        }
+    private int afterText(int at, int form) {
+        return switch (form) {
+            case Heads.UUID -> at + Heads.UUID_BYTES;
+            case Heads.BASE64URL -> at + Heads.BASE64URL_BYTES;
+            case Heads.ANY_TEXT -> words.after(at);
+            default -> at;
+        };
     }
 
     /** As that field. Returns where its bytes begin. */
-    private int unpackName(int field) {
-        int begun = out.begin(field);
-        words.unpack(in, out);
-        int length = out.size - begun - 1;
-        out.end(begun);
+    private int unpackName(int field, int at) {
+        int length = words.lengthOf(at);
+        out.makeRoom(length);
+        out.size = words.unpack(at, out.bytes, Puts.begin(out.bytes, out.size, field, length));
         return out.size - length;
     }
 
-    /** The next of its two runs of other fields. */
-    private void copyMore() {
-        if (has(Heads.MORE)) {
-            in.at = moreAt;
-            int from = in.skipCounted();
-            moreAt = in.at;
-            out.makeRoom(moreAt - from);
-            out.copy(bytes, from, moreAt);
-        }
+    /** The first of the two runs of them. */
+    private int otherFieldsAt() {
+        return afterVarint(bytes, afterVarint(bytes, moreAt));
+    }
+
+    private void copyCounted(int at) {
+        out.makeRoom((int) varint(bytes, at));
+        out.copy(bytes, afterVarint(bytes, at), afterCounted(bytes, at));
     }
 
     private boolean isMessage(int at) {

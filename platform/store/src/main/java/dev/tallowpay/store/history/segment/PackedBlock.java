@@ -1,6 +1,9 @@
 package dev.tallowpay.store.history.segment;
 
 import static dev.tallowpay.rpc.wire.Puts.INT;
+import static dev.tallowpay.store.history.segment.Wire.afterCounted;
+import static dev.tallowpay.store.history.segment.Wire.afterVarint;
+import static dev.tallowpay.store.history.segment.Wire.varint;
 
 import dev.tallowpay.rpc.wire.Span;
 import java.util.ArrayList;
@@ -22,22 +25,26 @@ final class PackedBlock implements BlockBody {
     /** No protobuf message begins with it. */
     static final byte MARK = 0x7F;
 
-    private final PackedInput in;
+    private final byte[] bytes;
     private final int partsEnd;
     private final long baseMs;
     private final Words words;
     private final EntryUnpacker items;
     private final BlockBuffer id = new BlockBuffer(256);
-    private int role;
-    private long firstSequence;
-    private int itemsAt;
+
+    /** Of the present part. */
+    private int ownerAt;
+
+    private int sequenceAt;
+    private int partEnd;
 
     PackedBlock(byte[] bytes, int from, int until) {
+        this.bytes = bytes;
         partsEnd = (int) INT.get(bytes, until - Integer.BYTES);
-        words = new Words(new PackedInput(bytes, partsEnd));
+        words = new Words(bytes, partsEnd);
         items = new EntryUnpacker(bytes, words);
-        in = new PackedInput(bytes, from + 1);
-        baseMs = in.varint();
+        baseMs = varint(bytes, from + 1);
+        partEnd = afterVarint(bytes, from + 1);
     }
 
     @Override
@@ -47,23 +54,25 @@ final class PackedBlock implements BlockBody {
 
     @Override
     public boolean nextPart() {
-        if (in.at == partsEnd) {
+        if (partEnd == partsEnd) {
             return false;
         }
-        id.size = 0;
-        role = words.unpack(in, id);
-        firstSequence = in.varint();
-        itemsAt = in.skipCounted();
+        ownerAt = partEnd;
+        sequenceAt = words.after(ownerAt);
+        partEnd = afterCounted(bytes, afterVarint(bytes, sequenceAt));
         return true;
     }
 
     @Override
     public int role() {
-        return role;
+        return words.numberOf(ownerAt);
     }
 
     @Override
     public Span id() {
+        id.size = 0;
+        id.makeRoom(words.lengthOf(ownerAt));
+        id.size = words.unpack(ownerAt, id.bytes, 0);
         return id.span();
     }
 
@@ -72,7 +81,8 @@ final class PackedBlock implements BlockBody {
         int[] starts = new int[4];
         int entries = 0;
         List<Span> keys = new ArrayList<>(0);
-        for (int at = itemsAt; at < in.at; at = items.pass(at)) {
+        int itemsAt = afterVarint(bytes, afterVarint(bytes, sequenceAt));
+        for (int at = itemsAt; at < partEnd; at = items.pass(at)) {
             if (items.isSettledKey(at)) {
                 keys.add(items.unpack(at));
             } else {
@@ -80,6 +90,6 @@ final class PackedBlock implements BlockBody {
                 starts[entries++] = at;
             }
         }
-        return new OwnerPart(baseMs, firstSequence, new PackedEntries(items, starts, entries), keys);
+        return new OwnerPart(baseMs, varint(bytes, sequenceAt), new PackedEntries(items, starts, entries), keys);
     }
 }

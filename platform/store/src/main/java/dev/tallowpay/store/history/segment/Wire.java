@@ -23,49 +23,47 @@ final class Wire {
         return at < until && bytes[at] == ((field << 3) | WIRETYPE_LENGTH_DELIMITED);
     }
 
-    /** Or the length of its contents. */
     static long number(byte[] bytes, int at) {
-        long word = (long) LONG.get(bytes, at + 1);
-        long ends = ~word & FOLLOWED;
-        return ends == 0 ? longNumber(bytes, at) : Long.compress(word & (ends ^ (ends - 1)), ~FOLLOWED);
+        return varint(bytes, at + 1);
     }
 
     static int afterNumber(byte[] bytes, int at) {
-        long ends = ~(long) LONG.get(bytes, at + 1) & FOLLOWED;
-        return ends == 0 ? afterLongNumber(bytes, at) : at + 2 + (Long.numberOfTrailingZeros(ends) >>> 3);
+        return afterVarint(bytes, at + 1);
     }
 
     /** Where they begin. */
     static int contents(byte[] bytes, int at) {
-        return bytes[at + 1] >= 0 ? at + 2 : afterLongNumber(bytes, at);
+        return bytes[at + 1] >= 0 ? at + 2 : afterNumber(bytes, at);
     }
 
     static int afterContents(byte[] bytes, int at) {
         int length = bytes[at + 1];
-        return length >= 0 ? at + 2 + length : afterLongContents(bytes, at);
+        return length >= 0 ? at + 2 + length : afterCounted(bytes, at + 1);
     }
 
     static int afterAny(byte[] bytes, int at) {
         return (bytes[at] & WIRETYPE_LENGTH_DELIMITED) == 0 ? afterNumber(bytes, at) : afterContents(bytes, at);
     }
 
-    private static int afterLongContents(byte[] bytes, int at) {
-        return afterLongNumber(bytes, at) + (int) longNumber(bytes, at);
+    /** These three are given the place of a varint that has no tag. The array must go on for eight bytes. */
+    static long varint(byte[] bytes, int at) {
+        long word = (long) LONG.get(bytes, at);
+        long ends = ~word & FOLLOWED;
+        return ends == 0 ? longVarint(bytes, at) : Long.compress(word & (ends ^ (ends - 1)), ~FOLLOWED);
     }
 
-    private static long longNumber(byte[] bytes, int at) {
-        long value = 0;
-        for (int last = afterLongNumber(bytes, at) - 1; last > at; last--) {
-            value = (value << VARINT_BITS) | (bytes[last] & Byte.MAX_VALUE);
-        }
-        return value;
+    static int afterVarint(byte[] bytes, int at) {
+        long ends = ~(long) LONG.get(bytes, at) & FOLLOWED;
+        return ends == 0 ? afterVarint(bytes, at + Long.BYTES) : at + 1 + (Long.numberOfTrailingZeros(ends) >>> 3);
     }
 
-    private static int afterLongNumber(byte[] bytes, int at) {
-        int last = at + 1;
-        while (bytes[last] < 0) {
-            last++;
-        }
-        return last + 1;
+    /** Of bytes that follow their length. */
+    static int afterCounted(byte[] bytes, int at) {
+        return afterVarint(bytes, at) + (int) varint(bytes, at);
+    }
+
+    private static long longVarint(byte[] bytes, int at) {
+        return (varint(bytes, at + Long.BYTES) << (Long.BYTES * VARINT_BITS))
+                | Long.compress((long) LONG.get(bytes, at), ~FOLLOWED);
     }
 }

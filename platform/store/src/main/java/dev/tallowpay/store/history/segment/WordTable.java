@@ -7,87 +7,91 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Packs the names of one block. A name is some bytes and a number, such as an id and its role, or a SKU and its quantity.
- * The first of those that differ only in their {@linkplain Chunks digits} becomes one of the block's words. Any other is
- * given as that word's place, and its own digits at two to a byte. {@link Words} reads them.
+ * It is held against the block's latest word of the same number and length whose first and last eight bytes differ from
+ * its own only in {@linkplain Chunks digits}. If all the rest does too, it is given as twice that word's place; plus one
+ * and followed by its own digits, two to a byte, unless they are the word's. Otherwise it becomes a word itself.
  */
 final class WordTable {
     private static final int CHAIN_BITS = 10;
     private static final int NONE = 0;
 
-    /** A word's record has its length and number, its place and the next of its chain, and then each chunk's pattern and bytes. */
-    private static final int LINKS = 1;
+    /** A word's record begins with its number and length. Then come the patterns of its first chunk and, if it has more, its last. */
+    private static final int FIRST = 1;
 
-    private static final int CHUNKS = 2;
+    private static final int LAST = 2;
+
+    /** Its only chunk, or else where its bytes are. */
+    private static final int BYTES = 3;
+
+    /** Its place, and the next of its chain. */
+    private static final int LINKS = 4;
+
+    private static final int WIDTH = 5;
 
     /** Callers choose the names, so they must not know this. Nothing that is written depends on it. */
     private final long factor = ThreadLocalRandom.current().nextLong() | 1;
 
     private final int[] chains = new int[1 << CHAIN_BITS];
     private final BlockBuffer words = new BlockBuffer(1 << 10);
-    private long[] records = new long[1 << 10];
-    private int used = NONE + 1;
+    private long[] records = new long[64 * WIDTH];
     private int count;
 
     /** The buffer must have room for the name's own bytes. */
     void pack(byte[] name, int from, int length, int number, BlockBuffer out) {
-        if (length == 0
-                || length > Long.BYTES
-                || !packShort(Chunks.at(name, from, length), headOf(length, number), out)) {
-            packAny(name, from, length, number, out);
+        long head = (long) number << Integer.SIZE | length;
+        if (length > Long.BYTES) {
+            packLong(name, from, head, out);
+        } else {
+            packShort(name, from, head, out);
         }
     }
 
-    /** A shortcut for one chunk, if its word heads its chain and has a place of one byte. */
-    private boolean packShort(long chunk, long head, BlockBuffer out) {
-        long[] all = records;
+    private void packShort(byte[] name, int from, long head, BlockBuffer out) {
+        long chunk = (int) head == 0 ? 0 : Chunks.at(name, from, (int) head);
         long digits = Chunks.digitsIn(chunk);
         long pattern = Chunks.patternOf(chunk, digits);
-        int word = chains[chainOf(mix(head * factor, pattern))];
-        long token = 2 * (all[word + LINKS] >>> Integer.SIZE);
-        if (((all[word] ^ head) | (all[word + CHUNKS] ^ pattern) | (token & ~Byte.MAX_VALUE)) != 0) {
-            return false;
+        int word = find(head, pattern, 0);
+        if (word == NONE) {
+            word = add(name, from, head, pattern, 0, out);
+            records[word + BYTES] = chunk;
+            return;
         }
-        int differs = oneUnlessZero(all[word + CHUNKS + 1] ^ chunk);
-        LONG.set(out.bytes, out.size, token + differs + (Chunks.valuesOf(chunk, digits) << Byte.SIZE));
-        out.size += 1 + (-differs & ((Long.bitCount(digits) + 1) >>> 1));
-        return true;
+        int differs = oneUnlessZero(records[word + BYTES] ^ chunk);
+        out.varint(tokenOf(word) + differs);
+        LONG.set(out.bytes, out.size, Chunks.valuesOf(chunk, digits));
+        out.size += -differs & ((Long.bitCount(digits) + 1) >>> 1);
     }
 
-    private static long headOf(int length, int number) {
-        return (long) number << Integer.SIZE | length;
-    }
-
-    private long mix(long hash, long pattern) {
-        return (Long.rotateLeft(hash, Integer.SIZE) ^ pattern) * factor;
-    }
-
-    private static int chainOf(long hash) {
-        return (int) (hash >>> (Long.SIZE - CHAIN_BITS));
-    }
-
-    private static int oneUnlessZero(long bits) {
-        return (int) ((bits | -bits) >>> (Long.SIZE - 1));
-    }
-
-    private void packAny(byte[] name, int from, int length, int number, BlockBuffer out) {
-        if (used + 2 * CHUNKS + length / 4 >= records.length) {
-            records = Arrays.copyOf(records, 2 * (records.length + length));
+    private void packLong(byte[] name, int from, long head, BlockBuffer out) {
+        long first = Chunks.patternOf((long) LONG.get(name, from));
+        long last = Chunks.patternOf((long) LONG.get(name, from + (int) head - Long.BYTES));
+        int word = find(head, first, last);
+        if (word == NONE || !packLike(word, name, from, (int) head, out)) {
+            word = add(name, from, head, first, last, out);
+            records[word + BYTES] = words.size - (int) head;
         }
-        long[] all = records;
+    }
+
+    /** False if they differ in more than their digits. */
+    private boolean packLike(int word, byte[] name, int from, int length, BlockBuffer out) {
+        byte[] known = words.bytes;
+        int knownAt = (int) records[word + BYTES];
+        long token = tokenOf(word);
+        int tokenAt = out.size;
+        out.varint(token);
+        if (Arrays.equals(name, from, from + length, known, knownAt, knownAt + length)) {
+            return true;
+        }
         byte[] into = out.bytes;
-        long head = headOf(length, number);
-        long hash = head * factor;
-        int end = used + CHUNKS;
-        int at = out.size + 1;
+        int at = out.size;
+        long unlike = 0;
         long values = 0;
         int bits = 0;
         for (int done = 0; done < length; done += Long.BYTES) {
             long chunk = Chunks.at(name, from + done, length - done);
+            long its = Chunks.at(known, knownAt + done, length - done);
             long digits = Chunks.digitsIn(chunk);
-            long pattern = Chunks.patternOf(chunk, digits);
-            all[end++] = pattern;
-            all[end++] = chunk;
-            hash = mix(hash, pattern);
+            unlike |= (digits ^ Chunks.digitsIn(its)) | ((chunk ^ its) & ~(digits * 0xFF));
             values |= Chunks.valuesOf(chunk, digits) << bits;
             bits += Chunks.DIGIT_BITS * Long.bitCount(digits);
             LONG.set(into, at, values);
@@ -95,38 +99,37 @@ final class WordTable {
             values >>>= bits & -Byte.SIZE;
             bits &= Byte.SIZE - 1;
         }
-        at += bits / Chunks.DIGIT_BITS;
-        int chain = chainOf(hash);
-        for (int word = chains[chain]; word != NONE; word = (int) all[word + LINKS]) {
-            if (all[word] == head) {
-                long otherPattern = 0;
-                long otherBytes = 0;
-                for (int mine = used + CHUNKS, its = word + CHUNKS; mine < end; mine += 2, its += 2) {
-                    otherPattern |= all[mine] ^ all[its];
-                    otherBytes |= all[mine + 1] ^ all[its + 1];
-                }
-                if (otherPattern == 0) {
-                    int differs = oneUnlessZero(otherBytes);
-                    int token = out.begin();
-                    out.size += differs * (at - out.size);
-                    out.fill(token, 2 * (int) (all[word + LINKS] >>> Integer.SIZE) + differs);
-                    return;
-                }
-            }
-        }
-        all[used] = head;
-        out.varint(2L * count);
-        add(chain, end, name, from);
+        into[tokenAt]++;
+        out.size = unlike == 0 ? at + bits / Chunks.DIGIT_BITS : tokenAt;
+        return unlike == 0;
     }
 
-    private void add(int chain, int end, byte[] name, int from) {
-        int length = (int) records[used];
-        words.makeRoom(length);
-        words.varint(records[used] >>> Integer.SIZE);
-        words.copyCounted(name, from, from + length);
-        records[used + LINKS] = (long) count++ << Integer.SIZE | chains[chain];
-        chains[chain] = used;
-        used = end;
+    private int find(long head, long first, long last) {
+        long[] all = records;
+        int word = chains[chainOf(head, first, last)];
+        while (((all[word] ^ head) | (all[word + FIRST] ^ first) | (all[word + LAST] ^ last)) != 0 && word != NONE) {
+            word = (int) all[word + LINKS];
+        }
+        return word;
+    }
+
+    /** Gives the name as a new word, and returns its record. */
+    private int add(byte[] name, int from, long head, long first, long last, BlockBuffer out) {
+        int word = WIDTH * (count + 1);
+        if (word == records.length) {
+            records = Arrays.copyOf(records, 2 * word);
+        }
+        int chain = chainOf(head, first, last);
+        records[word] = head;
+        records[word + FIRST] = first;
+        records[word + LAST] = last;
+        records[word + LINKS] = (long) count++ << Integer.SIZE | chains[chain];
+        chains[chain] = word;
+        out.varint(tokenOf(word));
+        words.makeRoom((int) head);
+        words.varint(head >>> Integer.SIZE);
+        words.copyCounted(name, from, from + (int) head);
+        return word;
     }
 
     /** Writes the words, and is ready for the next block. */
@@ -134,9 +137,23 @@ final class WordTable {
         out.makeRoom(words.size);
         out.varint(count);
         out.copy(words.bytes, 0, words.size);
-        Arrays.fill(chains, NONE);
+        for (; count > 0; count--) {
+            int word = WIDTH * count;
+            chains[chainOf(records[word], records[word + FIRST], records[word + LAST])] = NONE;
+        }
         words.size = 0;
-        used = NONE + 1;
-        count = 0;
+    }
+
+    private long tokenOf(int word) {
+        return 2 * (records[word + LINKS] >>> Integer.SIZE);
+    }
+
+    private int chainOf(long head, long first, long last) {
+        long mixed = (head * factor + first) * factor;
+        return (int) (((mixed ^ (mixed >>> Integer.SIZE) ^ last) * factor) >>> (Long.SIZE - CHAIN_BITS));
+    }
+
+    private static int oneUnlessZero(long bits) {
+        return (int) ((bits | -bits) >>> (Long.SIZE - 1));
     }
 }

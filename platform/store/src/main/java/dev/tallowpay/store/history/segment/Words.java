@@ -1,8 +1,10 @@
 package dev.tallowpay.store.history.segment;
 
 import static dev.tallowpay.rpc.wire.Puts.LONG;
+import static dev.tallowpay.store.history.segment.Wire.afterVarint;
+import static dev.tallowpay.store.history.segment.Wire.varint;
 
-/** The words of a packed block, with which it reads the names that a {@link WordTable} has packed. */
+/** The words of a packed block, with which it reads the names that a {@link WordTable} has packed. A name is given by its place. */
 final class Words {
     private static final int NUMBER = 0;
     private static final int FROM = 1;
@@ -16,61 +18,73 @@ final class Words {
     private final byte[] bytes;
     private final int[] words;
 
-    Words(PackedInput in) {
-        bytes = in.bytes;
-        words = new int[WIDTH * (int) in.varint()];
+    Words(byte[] bytes, int countAt) {
+        this.bytes = bytes;
+        words = new int[WIDTH * (int) varint(bytes, countAt)];
+        int at = afterVarint(bytes, countAt);
         for (int word = 0; word < words.length; word += WIDTH) {
-            words[word + NUMBER] = (int) in.varint();
-            words[word + FROM] = in.skipCounted();
-            words[word + LENGTH] = in.at - words[word + FROM];
+            words[word + NUMBER] = (int) varint(bytes, at);
+            at = afterVarint(bytes, at);
+            words[word + LENGTH] = (int) varint(bytes, at);
+            words[word + FROM] = afterVarint(bytes, at);
+            at = words[word + FROM] + words[word + LENGTH];
         }
     }
 
-    /** Passes the name that is next, and returns its number. */
-    int skip(PackedInput in) {
-        int token = (int) in.varint();
-        int word = token / 2 * WIDTH;
-        if (token % 2 != 0) {
-            in.at += words[word + PACKED] != 0 ? words[word + PACKED] : countDigits(word);
+    /** Where whatever follows the name begins. */
+    int after(int at) {
+        int token = bytes[at];
+        int packed = token >= 0 ? words[wordOf(token) + PACKED] : 0;
+        return packed > 0 ? at + 1 + (packed & -(token & 1)) : afterUnusual(at);
+    }
+
+    private int afterUnusual(int at) {
+        int token = tokenAt(at);
+        int word = wordOf(token);
+        if ((token & 1) != 0 && words[word + PACKED] == 0) {
+            int digits = 0;
+            for (int done = 0; done < words[word + LENGTH]; done += Long.BYTES) {
+                digits += Long.bitCount(
+                        Chunks.digitsIn(Chunks.at(bytes, words[word + FROM] + done, words[word + LENGTH] - done)));
+            }
+            words[word + PACKED] = Math.ceilDiv(digits, 2);
         }
-        return words[word + NUMBER];
+        return afterVarint(bytes, at) + (token & 1) * words[word + PACKED];
     }
 
-    /** Of the name that is next, which stays so. */
-    int numberOf(PackedInput in) {
-        int at = in.at;
-        int token = (int) in.varint();
-        in.at = at;
-        return words[token / 2 * WIDTH + NUMBER];
+    int numberOf(int at) {
+        return words[wordOf(tokenAt(at)) + NUMBER];
     }
 
-    /** Writes the bytes of the name that is next, and returns its number. It makes room. */
-    int unpack(PackedInput in, BlockBuffer out) {
-        int token = (int) in.varint();
-        int word = token / 2 * WIDTH;
-        int from = words[word + FROM];
-        int length = words[word + LENGTH];
-        out.makeRoom(length);
-        int bits = 0;
-        for (int done = 0; done < length; done += Long.BYTES) {
-            long chunk = Chunks.at(bytes, from + done, length - done);
-            long digits = Chunks.digitsIn(chunk) * (token % 2);
-            long values = (long) LONG.get(bytes, in.at + bits / Byte.SIZE) >>> (bits % Byte.SIZE);
-            LONG.set(out.bytes, out.size + done, Chunks.withValues(chunk, digits, values));
+    int lengthOf(int at) {
+        return words[wordOf(tokenAt(at)) + LENGTH];
+    }
+
+    /** Writes its bytes there, and returns where they end. It may overwrite the next seven. */
+    int unpack(int at, byte[] into, int to) {
+        int token = tokenAt(at);
+        int from = words[wordOf(token) + FROM];
+        int length = words[wordOf(token) + LENGTH];
+        if (length > Long.BYTES && (token & 1) == 0) {
+            System.arraycopy(bytes, from, into, to, length);
+            return to + length;
+        }
+        int valuesAt = afterVarint(bytes, at);
+        for (int done = 0, bits = 0; done < length; done += Long.BYTES) {
+            long chunk = (long) LONG.get(bytes, from + done);
+            long digits = Chunks.digitsIn(chunk) & -(token & 1L);
+            long values = (long) LONG.get(bytes, valuesAt + (bits >>> 3)) >>> (bits & (Byte.SIZE - 1));
+            LONG.set(into, to + done, Chunks.withValues(chunk, digits, values));
             bits += Chunks.DIGIT_BITS * Long.bitCount(digits);
         }
-        in.at += Math.ceilDiv(bits, Byte.SIZE);
-        out.size += length;
-        return words[word + NUMBER];
+        return to + length;
     }
 
-    private int countDigits(int word) {
-        int digits = 0;
-        for (int done = 0; done < words[word + LENGTH]; done += Long.BYTES) {
-            digits += Long.bitCount(
-                    Chunks.digitsIn(Chunks.at(bytes, words[word + FROM] + done, words[word + LENGTH] - done)));
-        }
-        words[word + PACKED] = Math.ceilDiv(digits, 2);
-        return words[word + PACKED];
+    private int tokenAt(int at) {
+        return bytes[at] >= 0 ? bytes[at] : (int) varint(bytes, at);
+    }
+
+    private static int wordOf(int token) {
+        return (token >>> 1) * WIDTH;
     }
 }

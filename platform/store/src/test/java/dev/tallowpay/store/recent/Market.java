@@ -1,13 +1,10 @@
 package dev.tallowpay.store.recent;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.rpc.wire.FieldWriter;
-import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
-import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.history.segment.SlotItems;
@@ -114,7 +111,7 @@ public final class Market {
         entry.setCounterparty(merchant(payee)).setChange(-total);
         entry.setKey(Key.newBuilder()
                 .setText(key)
-                .setFingerprint(fingerprintOf(entry.build()))
+                .setFingerprint(bytes(16))
                 .setRequestId(Text.newBuilder().setBase64Url(bytes(12))));
         List<Posting> sides = List.of(
                 new Posting(shopper(payer), ++sequences[payer], entry.build()),
@@ -126,20 +123,6 @@ public final class Market {
         if (checkouts++ % 100 == 0) {
             samples.addAll(sides);
         }
-    }
-
-    /** Of the request for a shopper's order, by the fields' numbers in domain.proto. */
-    public static ByteString fingerprintOf(Entry order) {
-        FieldWriter request = new FieldWriter().begin(9).begin(1);
-        request.span(1, Span.of(order.getCounterparty().getMerchant()));
-        for (OrderLine line : order.getLinesList()) {
-            request.begin(2)
-                    .span(1, Span.of(line.getSku()))
-                    .integer(2, line.getQuantity())
-                    .end();
-        }
-        request.end().integer(2, -order.getChange()).span(3, Span.of(order.getReference()));
-        return ByteString.copyFrom(Names.newSha256().digest(request.end().finish()), 0, 16);
     }
 
     private static int[] ownOf(int groups, int count, IntFunction<Party> party) {

@@ -8,9 +8,7 @@ import static dev.tallowpay.store.history.segment.Wire.hasContents;
 import static dev.tallowpay.store.history.segment.Wire.hasNumber;
 import static dev.tallowpay.store.history.segment.Wire.number;
 
-import dev.tallowpay.store.api.CheckoutFingerprints;
 import dev.tallowpay.store.api.Names;
-import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
@@ -24,13 +22,11 @@ final class EntryPacker {
     private final long baseMs;
     private final WordTable words;
     private final BlockBuffer out;
-    private final CheckoutFingerprints fingerprints = new CheckoutFingerprints();
 
     /** Of the entry under way. */
     private int role;
 
     private long total;
-    private boolean mayDeriveFingerprint;
 
     EntryPacker(long baseMs, WordTable words, BlockBuffer out) {
         this.baseMs = baseMs;
@@ -104,21 +100,12 @@ final class EntryPacker {
         byte[] bytes = entry.bytes;
         if (entry.partyAt == entry.partyEnd) {
             role = 0;
-            mayDeriveFingerprint = false;
             words.pack(bytes, 0, 0, role, out);
             return entry.afterTime == entry.partyEnd;
         }
         role = bytes[entry.partyAt] >> 3;
         int id = contents(bytes, entry.partyAt);
         words.pack(bytes, id, entry.partyEnd - id, role, out);
-        // The fingerprint of an offered checkout is that of its offer.
-        mayDeriveFingerprint = entry.keyAt < entry.keyEnd
-                && role == Party.MERCHANT_FIELD_NUMBER
-                && entry.kind == Entry.Kind.ORDER_VALUE
-                && entry.afterTransit == entry.end;
-        if (mayDeriveFingerprint) {
-            fingerprints.begin(bytes, id, entry.partyEnd);
-        }
         return afterContents(bytes, entry.partyAt) == entry.partyEnd;
     }
 
@@ -153,9 +140,6 @@ final class EntryPacker {
             words.pack(bytes, sku, skuEnd - sku, quantity, out);
             out.varint(price);
             total += quantity * price;
-            if (mayDeriveFingerprint) {
-                fingerprints.addItem(bytes, sku, skuEnd, quantity);
-            }
         }
         return true;
     }
@@ -164,27 +148,23 @@ final class EntryPacker {
         byte[] bytes = entry.bytes;
         int headAt = out.begin();
         int at = entry.keyAt;
-        int text = Heads.NO_TEXT;
+        int head = 0;
         if (hasContents(bytes, at, entry.keyEnd, Key.TEXT_FIELD_NUMBER)) {
-            text = packText(bytes, contents(bytes, at), afterContents(bytes, at));
+            head = packText(bytes, contents(bytes, at), afterContents(bytes, at));
             at = afterContents(bytes, at);
         }
-        int fingerprint = at;
-        if (hasContents(bytes, at, entry.keyEnd, Key.FINGERPRINT_FIELD_NUMBER)) {
-            fingerprint = contents(bytes, at);
+        if (hasContents(bytes, at, entry.keyEnd, Key.FINGERPRINT_FIELD_NUMBER)
+                && bytes[at + 1] == Heads.FINGERPRINT_BYTES) {
+            head |= Heads.FINGERPRINT;
+            out.copyShort(bytes, contents(bytes, at), Heads.FINGERPRINT_BYTES);
             at = afterContents(bytes, at);
         }
-        int fingerprintBytes = at - fingerprint;
-        int requestId = Heads.NO_TEXT;
         if (hasContents(bytes, at, entry.keyEnd, Key.REQUEST_ID_FIELD_NUMBER)) {
-            requestId = packText(bytes, contents(bytes, at), afterContents(bytes, at));
+            head |= packText(bytes, contents(bytes, at), afterContents(bytes, at)) << Heads.TEXT_BITS;
             at = afterContents(bytes, at);
         }
-        int form = fingerprintBytes == 0
-                ? Heads.NO_FINGERPRINT
-                : fingerprintBytes == CheckoutFingerprints.BYTES ? packFingerprint(entry, fingerprint) : UNFIT;
-        out.bytes[headAt] = (byte) (text | (requestId << Heads.TEXT_BITS) | (form << (2 * Heads.TEXT_BITS)));
-        return text != UNFIT && requestId != UNFIT && form != UNFIT && at == entry.keyEnd;
+        out.bytes[headAt] = (byte) head;
+        return head >= 0 && at == entry.keyEnd;
     }
 
     private int packText(byte[] bytes, int from, int until) {
@@ -200,17 +180,5 @@ final class EntryPacker {
         }
         words.pack(bytes, at, until - at, form, out);
         return Heads.ANY_TEXT;
-    }
-
-    private int packFingerprint(EntryFields entry, int at) {
-        if (mayDeriveFingerprint) {
-            fingerprints.end(total, entry.bytes, entry.referenceAt, entry.referenceEnd);
-            int way = fingerprints.wayOf(entry.bytes, at);
-            if (way != CheckoutFingerprints.NO_WAY) {
-                return Heads.DERIVED_FINGERPRINT + way;
-            }
-        }
-        out.copyShort(entry.bytes, at, CheckoutFingerprints.BYTES);
-        return Heads.STATED_FINGERPRINT;
     }
 }

@@ -7,7 +7,6 @@ import static dev.tallowpay.store.history.segment.Wire.varint;
 
 import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
-import dev.tallowpay.store.api.CheckoutFingerprints;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
@@ -23,7 +22,6 @@ final class EntryUnpacker {
     private final Words words;
     private final byte[] bytes;
     private final BlockBuffer out = new BlockBuffer(512);
-    private @Nullable CheckoutFingerprints fingerprints;
 
     /** Of the entry that was passed last. A part that it lacks is where the next is. */
     private int head;
@@ -36,8 +34,8 @@ final class EntryUnpacker {
     private int referenceAt;
     private int keyHead;
     private int keyAt;
-    private int requestIdAt;
     private int fingerprintAt;
+    private int requestIdAt;
     private int changeAt;
     private int transitAt;
     private int moreAt;
@@ -61,7 +59,6 @@ final class EntryUnpacker {
         partyAt = afterVarint(bytes, timeAt);
         referenceAt = passLines(words.after(partyAt));
         int at = has(Heads.REFERENCE) ? words.after(referenceAt) : referenceAt;
-        keyHead = 0;
         changeAt = has(Heads.KEY) ? passKey(at) : at;
         transitAt = has(Heads.TOTAL) ? changeAt : afterVarint(bytes, changeAt);
         moreAt = has(Heads.TRANSIT) ? afterVarint(bytes, transitAt) : transitAt;
@@ -89,9 +86,9 @@ final class EntryUnpacker {
     private int passKey(int at) {
         keyHead = Byte.toUnsignedInt(bytes[at]);
         keyAt = at + 1;
-        requestIdAt = afterText(keyAt, keyHead & TEXT_MASK);
-        fingerprintAt = afterText(requestIdAt, requestIdForm());
-        return fingerprintAt + (fingerprintForm() == Heads.STATED_FINGERPRINT ? CheckoutFingerprints.BYTES : 0);
+        fingerprintAt = afterText(keyAt, keyHead & TEXT_MASK);
+        requestIdAt = fingerprintAt + ((keyHead & Heads.FINGERPRINT) == 0 ? 0 : Heads.FINGERPRINT_BYTES);
+        return afterText(requestIdAt, requestIdForm());
     }
 
     /** Empty if it has none, or that of its key. */
@@ -124,20 +121,18 @@ final class EntryUnpacker {
             int from = afterVarint(bytes, at + 1);
             return new Span(bytes, from, end - from);
         }
-        CheckoutFingerprints derived = fingerprintForm() >= Heads.DERIVED_FINGERPRINT ? fingerprints() : null;
         out.size = 0;
         unpackIf(Heads.MORE, Entry.KIND_FIELD_NUMBER, moreAt);
         out.number(Entry.TIME_MS_FIELD_NUMBER, varint(bytes, timeAt));
-        unpackParty(derived);
+        unpackParty();
         out.number(Entry.CHANGE_FIELD_NUMBER, change());
         unpackIf(Heads.MORE, Entry.HELD_CHANGE_FIELD_NUMBER, afterVarint(bytes, moreAt));
         if (has(Heads.SERIAL)) {
             out.field(Entry.SERIAL_FIELD_NUMBER, bytes, at + 1, timeAt);
         }
-        unpackLines(derived);
-        int reference = has(Heads.REFERENCE) ? unpackName(Entry.REFERENCE_FIELD_NUMBER, referenceAt) : out.size;
-        if (derived != null) {
-            derived.end(total, out.bytes, reference, out.size);
+        unpackLines();
+        if (has(Heads.REFERENCE)) {
+            unpackName(Entry.REFERENCE_FIELD_NUMBER, referenceAt);
         }
         if (has(Heads.MORE)) {
             copyCounted(otherFieldsAt());
@@ -166,19 +161,16 @@ final class EntryUnpacker {
         }
     }
 
-    private void unpackParty(@Nullable CheckoutFingerprints derived) {
+    private void unpackParty() {
         int role = words.numberOf(partyAt);
         if (role != 0) {
             int party = out.begin(Entry.COUNTERPARTY_FIELD_NUMBER);
-            int id = unpackName(role, partyAt);
-            if (derived != null) {
-                derived.begin(out.bytes, id, out.size);
-            }
+            unpackName(role, partyAt);
             out.end(party);
         }
     }
 
-    private void unpackLines(@Nullable CheckoutFingerprints derived) {
+    private void unpackLines() {
         for (int at = linesAt; at < referenceAt; ) {
             int length = words.lengthOf(at);
             int quantity = words.numberOf(at);
@@ -188,9 +180,6 @@ final class EntryUnpacker {
             int line = out.begin(Entry.LINES_FIELD_NUMBER);
             int sku = length == 0 ? line + 1 : Puts.begin(into, line + 1, OrderLine.SKU_FIELD_NUMBER, length);
             int to = words.unpack(at, into, sku);
-            if (derived != null) {
-                derived.addItem(into, sku, to, quantity);
-            }
             to = Puts.number(into, to, OrderLine.QUANTITY_FIELD_NUMBER, Integer.toUnsignedLong(quantity));
             out.size = to;
             out.number(OrderLine.PRICE_FIELD_NUMBER, varint(bytes, priceAt));
@@ -203,11 +192,8 @@ final class EntryUnpacker {
         out.makeRoom(0);
         int key = out.begin(Entry.KEY_FIELD_NUMBER);
         unpackText(Key.TEXT_FIELD_NUMBER, keyAt, keyHead & TEXT_MASK);
-        if (fingerprintForm() == Heads.STATED_FINGERPRINT) {
-            out.field(Key.FINGERPRINT_FIELD_NUMBER, bytes, fingerprintAt, changeAt);
-        } else if (fingerprintForm() != Heads.NO_FINGERPRINT) {
-            byte[] derived = fingerprints().of(fingerprintForm() - Heads.DERIVED_FINGERPRINT);
-            out.field(Key.FINGERPRINT_FIELD_NUMBER, derived, 0, CheckoutFingerprints.BYTES);
+        if (fingerprintAt < requestIdAt) {
+            out.field(Key.FINGERPRINT_FIELD_NUMBER, bytes, fingerprintAt, requestIdAt);
         }
         unpackText(Key.REQUEST_ID_FIELD_NUMBER, requestIdAt, requestIdForm());
         out.end(key);
@@ -239,12 +225,11 @@ final class EntryUnpacker {
         };
     }
 
-    /** As that field. Returns where its bytes begin. */
-    private int unpackName(int field, int at) {
+    /** As that field. */
+    private void unpackName(int field, int at) {
         int length = words.lengthOf(at);
         out.makeRoom(length);
         out.size = words.unpack(at, out.bytes, Puts.begin(out.bytes, out.size, field, length));
-        return out.size - length;
     }
 
     /** The first of the two runs of them. */
@@ -267,16 +252,5 @@ final class EntryUnpacker {
 
     private int requestIdForm() {
         return (keyHead >>> Heads.TEXT_BITS) & TEXT_MASK;
-    }
-
-    private int fingerprintForm() {
-        return keyHead >>> (2 * Heads.TEXT_BITS);
-    }
-
-    private CheckoutFingerprints fingerprints() {
-        if (fingerprints == null) {
-            fingerprints = new CheckoutFingerprints();
-        }
-        return fingerprints;
     }
 }

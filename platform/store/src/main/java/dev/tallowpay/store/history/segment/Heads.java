@@ -7,7 +7,7 @@ package dev.tallowpay.store.history.segment;
  * <pre>
  * item  = head:1 [serial:12] time <i>party</i> [count] (<i>sku</i> price)* [<i>reference</i>] [key] [change] [transit] [more]
  *       | PLAIN_ENTRY length Entry | SETTLED_KEY length SettledKey
- * key   = head:1 text text [fingerprint:16]
+ * key   = head:1 text [fingerprint:16] text
  * text  = nothing | uuid:16 | base64url:12 | <i>any</i>
  * more  = kind held_change length fields-9-to-11 length fields-from-14
  * </pre>
@@ -32,7 +32,7 @@ final class Heads {
     /** Of one that has no other form, as a plain block would have it. */
     static final int PLAIN_ENTRY = TOTAL | SERIAL;
 
-    /** A key's head has so many bits for each of its own text and its request's id. The rest are for the fingerprint. */
+    /** A key's head has so many bits for each of its own text and its request's id. */
     static final int TEXT_BITS = 2;
 
     static final int NO_TEXT = 0;
@@ -43,11 +43,8 @@ final class Heads {
     static final int UUID_BYTES = 16;
     static final int BASE64URL_BYTES = 12;
 
-    static final int NO_FINGERPRINT = 0;
-    static final int STATED_FINGERPRINT = 1;
-
-    /** Plus its way with the cart: it is that of the checkout which the entry spells. */
-    static final int DERIVED_FINGERPRINT = 2;
+    static final int FINGERPRINT = 1 << (2 * TEXT_BITS);
+    static final int FINGERPRINT_BYTES = 16;
 
     private Heads() {}
 }

@@ -68,7 +68,7 @@ final class WordTable {
         int word = find(head, first, last);
         if (word == NONE || !packLike(word, name, from, (int) head, out)) {
             word = add(name, from, head, first, last, out);
-            records[word + BYTES] = words.size - (int) head;
+            records[word + BYTES] = (long) words.size - (int) head;
         }
     }
 

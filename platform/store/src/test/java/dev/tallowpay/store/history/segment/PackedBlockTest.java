@@ -103,11 +103,11 @@ class PackedBlockTest {
         MessageDigest sum = Names.newSha256();
         write(PACKED, SlotHistory.of(oddOwners()), new Notes()).forEach(frame -> sum.update(frame.bytes()));
 
-        assertThat(HexFormat.of().formatHex(sum.digest(), 0, 8)).isEqualTo("ca3e5f08b2a85a37");
+        assertThat(HexFormat.of().formatHex(sum.digest(), 0, 8)).isEqualTo("b3f07569c05736ed");
     }
 
     @ParameterizedTest
-    @CsvSource({"NUMBERED, 2, 82", "UUIDS, 2, 200", "LETTERS, 2, 250", "NUMBERED, 100, 950"})
+    @CsvSource({"NUMBERED, 2, 95", "UUIDS, 2, 215", "LETTERS, 2, 250", "NUMBERED, 100, 950"})
     void aCheckoutTakesFewBytes(Market.Ids ids, int lines, int most) throws IOException {
         Market market = new Market(10, ids, lines);
         IntFunction<SlotItems> segment = market.next();
@@ -200,7 +200,6 @@ class PackedBlockTest {
         return owners;
     }
 
-    /** Its fingerprint follows from it, though some are too long for that to be tried. */
     private Entry checkout() {
         Entry.Builder order = Entry.newBuilder()
                 .setTimeMs(Market.BASE_MS + random.nextInt(1000))
@@ -212,7 +211,7 @@ class PackedBlockTest {
             order.addLinesBuilder().setSku(name()).setQuantity(quantity).setPrice(price);
             order.setChange(order.getChange() - (long) quantity * price);
         }
-        Key key = key().setFingerprint(Market.fingerprintOf(order.build())).build();
+        Key key = key().build();
         return order.setKey(key).setSerial(Names.serial(key.getText())).build();
     }
 
@@ -288,6 +287,7 @@ class PackedBlockTest {
                         .forEach(i -> name.append("/09:`afgF\0\u00b0\u1c30".charAt(i)));
                 yield name.toString();
             }
+            case 3 -> "a-long-prefix-" + (char) random.nextInt('0', 'z') + random.nextInt(10) + "-and-suffix";
             case 2 -> "user_" + Long.toHexString(number());
             default -> "s" + random.nextInt(once(2) ? 20 : 100_000_000);
         };

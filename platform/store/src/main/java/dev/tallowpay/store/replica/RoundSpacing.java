@@ -32,6 +32,14 @@ final class RoundSpacing {
     /** See journal/store-loop.md. */
     private static final long MAX_FOR_A_THRONG_NANOS = 4_000_000;
 
+    /** Only rounds whose wait ends with nobody coming show such callers. After so many in a row, few rounds try it. */
+    private static final int WAITS_IN_VAIN = 2;
+
+    private static final int ROUNDS_PER_TRY = 32;
+
+    /** More than this come in bunches, from turns that are further apart than one wait. */
+    private static final int MOST_WHO_ALL_WAIT = 128;
+
     private final long leastNanos;
     private final long maxForRequestsNanos;
 
@@ -41,6 +49,7 @@ final class RoundSpacing {
     private long gathered;
     private long lookedAt;
     private long gatheredAtLook;
+    private long roundsInVain;
 
     RoundSpacing(Roster roster, Peer self, Beat beat, long now) {
         this.beat = beat;
@@ -68,7 +77,7 @@ final class RoundSpacing {
         }
         long left = beganAt + Math.min(MAX_FOR_A_THRONG_NANOS, maxForRequestsNanos) - now;
         boolean thronged = (gathered - gatheredAtLook) * CROWD_NANOS >= THRONG * Math.max(CROWD_NANOS, now - lookedAt);
-        if (now - dueAt >= 0 && left > 0 && thronged) {
+        if (now - dueAt >= 0 && left > 0 && thronged && mayWait()) {
             dueAt = now + Math.min(CROWD_NANOS, left);
             lookedAt = now;
             gatheredAtLook = gathered;
@@ -92,7 +101,16 @@ final class RoundSpacing {
         return beat.isKept(now) && requests <= gathered;
     }
 
+    private boolean mayWait() {
+        return roundsInVain < WAITS_IN_VAIN || roundsInVain % ROUNDS_PER_TRY == 0 || gathered > MOST_WHO_ALL_WAIT;
+    }
+
     void beginRound(long now, double pressure) {
+        if (gatheredAtLook > 0) {
+            roundsInVain = gathered == gatheredAtLook ? roundsInVain + 1 : 0;
+        } else if (!mayWait()) {
+            roundsInVain++;
+        }
         beat.count(gathered, now);
         beganAt = now;
         dueAt = now + nanosAfter(gathered, pressure);

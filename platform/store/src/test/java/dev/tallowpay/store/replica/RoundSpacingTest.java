@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RoundSpacingTest {
     private static final long MILLI = 1_000_000;
 
+    private long clock;
+
     @Test
     void fortyShardsOnOneMachineTake75RoundsASecondEach() {
         RoundSpacing spacing = spacing(120, index -> "127.0.0." + (1 + index));
@@ -53,16 +55,34 @@ class RoundSpacingTest {
     @CsvSource({"10, 1000, 1", "30, 1000, 4", "30, 30, 2", "30, 60, 3"})
     void aRoundWaitsWhileCallersKeepComingInNumbers(int perMilli, int callers, int millis) {
         RoundSpacing spacing = spacing(6, _ -> "127.0.0.1");
-        long now = 0;
+
+        assertThat(round(spacing, perMilli, callers)).isEqualTo(millis);
+    }
+
+    @Test
+    void callersWhoAllWaitAreSeldomWaitedFor() {
+        RoundSpacing spacing = spacing(6, _ -> "127.0.0.1");
+
+        assertThat(IntStream.range(0, 100).map(_ -> round(spacing, 30, 30)).sum())
+                .isBetween(100, 106);
+        assertThat(IntStream.range(0, 40).map(_ -> round(spacing, 30, 1000)).toArray())
+                .endsWith(4, 4, 4);
+        assertThat(round(spacing, 30, 30)).isEqualTo(2);
+    }
+
+    /** Returns the milliseconds until it begins. */
+    private int round(RoundSpacing spacing, int perMilli, int callers) {
+        int millis = 0;
         int waiting = 0;
         do {
             for (int i = 0; i < perMilli && waiting < callers; i++, waiting++) {
                 spacing.countRequest();
             }
-            now += MILLI;
-        } while (spacing.nanosToWait(now) > 0);
-
-        assertThat(now).isEqualTo(millis * MILLI);
+            clock += MILLI;
+            millis++;
+        } while (spacing.nanosToWait(clock) > 0);
+        spacing.beginRound(clock, 0);
+        return millis;
     }
 
     @Test

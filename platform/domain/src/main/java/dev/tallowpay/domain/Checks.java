@@ -1,15 +1,15 @@
 package dev.tallowpay.domain;
 
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Adjustment;
 import dev.tallowpay.store.api.v4.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** Holds values against {@link Limits}, and remembers the first fault. */
-final class Checks {
+public final class Checks {
     private @Nullable String fault;
 
-    @Nullable
-    String fault() {
+    public @Nullable String fault() {
         return fault;
     }
 
@@ -53,12 +53,32 @@ final class Checks {
     }
 
     Checks basket(Basket basket) {
-        id("merchant", basket.getMerchant()).range("the number of items", basket.getItemsCount(), 1, Limits.MAX_LINES);
-        for (int line = 0; line < basket.getItemsCount(); line++) {
-            Item item = basket.getItems(line);
+        id("merchant", basket.getMerchant()).lines(basket.getItemsCount());
+        for (Item item : basket.getItemsList()) {
             sku(item.getSku()).quantity(item.getQuantity());
         }
         return this;
+    }
+
+    /** With {@link #item} for each line, the same for a basket whose texts are in UTF-8. */
+    public Checks basket(Span merchant, int lines) {
+        return text("merchant", merchant, Limits.MAX_ID_BYTES).lines(lines);
+    }
+
+    public Checks item(Span sku, long quantity) {
+        return text("sku", sku, Limits.MAX_SKU_BYTES).quantity(quantity);
+    }
+
+    private Checks lines(int count) {
+        return range("the number of items", count, 1, Limits.MAX_LINES);
+    }
+
+    public Checks total(long expected) {
+        return amount("expected_total", expected);
+    }
+
+    public Checks reference(Span value) {
+        return value.length() == 0 ? this : text("reference", value, Limits.MAX_REFERENCE_BYTES);
     }
 
     Checks line(CartLine line) {
@@ -83,7 +103,7 @@ final class Checks {
 
     Checks checkout(Checkout checkout) {
         if (checkout.getOffer().isEmpty()) {
-            basket(checkout.getBasket()).amount("expected_total", checkout.getExpectedTotal());
+            basket(checkout.getBasket()).total(checkout.getExpectedTotal());
         }
         return reference(checkout.getReference());
     }
@@ -170,6 +190,16 @@ final class Checks {
             at += Character.charCount(c);
         }
         return bytes >= 1 && bytes <= maxBytes ? this : fail(field + " must be 1 to " + maxBytes + " bytes long");
+    }
+
+    private Checks text(String field, Span value, int maxBytes) {
+        byte[] bytes = value.array();
+        int unprintable = 0;
+        for (int at = value.offset(); at < value.offset() + value.length(); at++) {
+            unprintable |= (bytes[at] - ' ') | ('~' - bytes[at]);
+        }
+        boolean surelyGood = unprintable >= 0 && value.length() >= 1 && value.length() <= maxBytes;
+        return surelyGood ? this : text(field, value.text(), maxBytes);
     }
 
     private Checks fail(String message) {

@@ -47,11 +47,6 @@ public final class Requests {
         return Operation.of(request.getOperationCase()).faultOf(request);
     }
 
-    /** The same, for a checkout alone. */
-    public static @Nullable String checkoutFault(Checkout checkout) {
-        return new Checks().checkout(checkout).fault();
-    }
-
     /** The same, for an offer that has yet to be priced. */
     public static @Nullable String offerFault(SignedOffer offer) {
         return new Checks().offer(offer).fault();

@@ -54,7 +54,7 @@ final class Backlog {
     /** The path whose oldest goes before this attempt: its own, or for a first attempt one that has passed callers to its own. */
     Path aheadOf(Attempt attempt) {
         Path ahead = attempt.path;
-        if (attempt.kind == AttemptKind.FIRST && !ahead.queue.closed()) {
+        if (attempt.kind == AttemptKind.FIRST && !occupied.isEmpty() && !ahead.queue.closed()) {
             for (Path other : occupied) {
                 if (other.heirs.get(attempt.arrival.shard())
                         && !other.queue.closed()

@@ -3,7 +3,6 @@ package dev.tallowpay.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Operation;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request;
@@ -139,17 +138,18 @@ final class AttemptReader {
     }
 
     Attempt read(Opened opened, String requestId) throws BadRequest {
-        if (opened.target().route() != Route.CHECKOUT) {
-            Payload asked = operation(opened);
+        Route route = opened.target().route();
+        if (route != Route.CHECKOUT) {
+            Payload asked = route == Route.QUOTE
+                    ? OrderBody.ofQuote(opened.inbound().body()).asQuote(writer)
+                    : operation(opened);
             return attempt(opened, asked, asked, requestId);
         }
-        Checkout checkout = OperationReader.checkout(opened.inbound().body());
-        if (checkout.getClearBought()) {
+        OrderBody checkout = OrderBody.ofCheckout(opened.inbound().body());
+        if (checkout.clearsBought()) {
             features.require(Features.MARKETPLACE, "this request");
         }
-        Payload asked = checkout.getOffer().isEmpty()
-                ? Payload.of(checkout, writer)
-                : Payload.of(Request.newBuilder().setCheckout(checkout).build());
+        Payload asked = checkout.asCheckout(writer);
         Payload sent = offers.concern(checkout)
                 ? offers.inPlaceOf(checkout, opened.subject(), requireNonNull(opened.key()))
                 : asked;
@@ -169,9 +169,11 @@ final class AttemptReader {
     }
 
     private Attempt attempt(Opened opened, Payload asked, Payload sent, String requestId) {
-        String merchant = sent.merchant();
+        Span merchant = sent.merchant();
         Head head = opened.head();
-        long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
+        long tenant = merchant.length() == 0
+                ? head.caller()
+                : hashes.of(Party.MERCHANT.subject(merchant).array());
         Inbound inbound = opened.inbound();
         return new Attempt(
                 head,
@@ -185,7 +187,7 @@ final class AttemptReader {
 
     /** The fingerprint is of what was asked, whatever operation is sent for it. */
     private byte[] encode(Opened opened, byte[] asked, Payload sent, String requestId) {
-        writer.text(Request.CALLER_FIELD_NUMBER, opened.subject())
+        writer.span(Request.CALLER_FIELD_NUMBER, Span.of(opened.subject()))
                 .span(Request.REQUEST_ID_FIELD_NUMBER, Span.of(Texts.ascii(requestId)))
                 .fields(Span.of(sent.bytes()));
         String key = opened.key();

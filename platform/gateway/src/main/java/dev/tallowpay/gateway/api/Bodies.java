@@ -2,9 +2,7 @@ package dev.tallowpay.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.CartLine;
-import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Payout;
 import dev.tallowpay.domain.Refund;
@@ -27,10 +25,6 @@ final class Bodies {
 
     static final String BODY = "the body";
     private static final Names NONE = new Names();
-    private static final Names QUOTE = new Names("merchant", "items");
-    private static final Names CHECKOUT =
-            new Names("merchant", "items", "expected_total", "reference", "clear_cart", "offer");
-    private static final Names ITEM = new Names("sku", "quantity");
     private static final Names CART_LINE = new Names("merchant", "sku", "quantity");
     private static final Names PRODUCT = new Names("price", "stock", "hold_s");
     private static final Names PRICE = new Names("price", "hold_s");
@@ -41,61 +35,12 @@ final class Bodies {
 
     private Bodies() {}
 
-    static Basket quote(JsonReader json) throws MalformedJson, BadRequest {
-        return order(json, json.object(BODY, QUOTE)).getBasket();
-    }
-
-    static Checkout checkout(JsonReader json) throws MalformedJson, BadRequest {
-        return order(json, json.object(BODY, CHECKOUT, 3));
-    }
-
-    private static Checkout order(JsonReader json, Members member) throws MalformedJson, BadRequest {
-        Checkout.Builder checkout = Checkout.newBuilder();
-        Basket.Builder basket = Basket.newBuilder();
-        while (member.next()) {
-            String name = member.name();
-            switch (name) {
-                case "merchant" -> basket.setMerchant(json.string(name));
-                case "items" -> {
-                    for (json.array(name); json.nextElement(); ) {
-                        basket.addItems(item(json));
-                    }
-                }
-                case "expected_total" -> checkout.setExpectedTotal(json.integer(name));
-                case "reference" -> checkout.setReference(json.string(name));
-                case "offer" -> {
-                    member.replacesTheRequired();
-                    checkout.setOffer(json.string(name));
-                    if (checkout.getOffer().isEmpty()) {
-                        throw Problem.INVALID_FIELD.because("offer is empty");
-                    }
-                }
-                default -> clearing(json, checkout);
-            }
-        }
-        return checkout.setBasket(basket).build();
-    }
-
-    private static void clearing(JsonReader json, Checkout.Builder checkout) throws MalformedJson, BadRequest {
-        if (!json.hasString()) {
-            checkout.setClearCart(json.flag("clear_cart"));
-        } else if (json.string("clear_cart").equals("bought")) {
-            checkout.setClearBought(true);
-        } else {
-            throw Problem.INVALID_FIELD.because("clear_cart must be \"bought\", true or false");
-        }
-    }
-
     static Item item(JsonReader json) throws MalformedJson, BadRequest {
-        Item.Builder item = Item.newBuilder();
-        for (Members member = json.object("an item", ITEM); member.next(); ) {
-            String name = member.name();
-            switch (name) {
-                case "sku" -> item.setSku(json.string(name));
-                default -> item.setQuantity(json.integer(name));
-            }
-        }
-        return item.build();
+        OrderBody.Line line = OrderBody.line(json);
+        return Item.newBuilder()
+                .setSku(line.sku().text())
+                .setQuantity(line.quantity())
+                .build();
     }
 
     static CartLine.Builder cartLine(JsonReader json) throws MalformedJson, BadRequest {

@@ -4,6 +4,7 @@ import dev.tallowpay.gateway.json.JsonCursor;
 import dev.tallowpay.gateway.json.JsonCursor.Kind;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
+import dev.tallowpay.rpc.wire.Span;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,12 @@ final class JsonReader {
     String string(String what) throws MalformedJson, BadRequest {
         expect(Kind.STRING, what, "a string");
         return cursor.string();
+    }
+
+    /** See {@link JsonCursor#utf8}. */
+    Span utf8(String what) throws MalformedJson, BadRequest {
+        expect(Kind.STRING, what, "a string");
+        return cursor.utf8();
     }
 
     boolean hasString() throws MalformedJson {

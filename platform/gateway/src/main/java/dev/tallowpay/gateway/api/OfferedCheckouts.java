@@ -39,19 +39,19 @@ final class OfferedCheckouts {
     }
 
     /** Whether the checkout cannot be sent on as it is. */
-    boolean concern(Checkout asked) {
-        return !asked.getOffer().isEmpty() || features.requiresOffers();
+    boolean concern(OrderBody asked) {
+        return !asked.offer().isEmpty() || features.requiresOffers();
     }
 
-    Payload inPlaceOf(Checkout asked, String subject, String key) throws BadRequest {
-        if (asked.getOffer().isEmpty()) {
+    Payload inPlaceOf(OrderBody asked, String subject, String key) throws BadRequest {
+        if (asked.offer().isEmpty()) {
             if (!features.has(Features.MARKETPLACE)) {
                 throw Problem.OFFER_REQUIRED.because(NEEDS_OFFER);
             }
-            return barred(asked.getBasket().getMerchant(), asked.getExpectedTotal(), Rejection.Reason.OFFER_REQUIRED);
+            return barred(asked.merchant().text(), asked.expectedTotal(), Rejection.Reason.OFFER_REQUIRED);
         }
         features.require(Features.MARKETPLACE, "offers");
-        Unsealed unsealed = seals.unseal(asked.getOffer());
+        Unsealed unsealed = seals.unseal(asked.offer());
         if (unsealed == null) {
             throw Problem.INVALID_OFFER.because(NOT_GENUINE);
         }
@@ -72,7 +72,7 @@ final class OfferedCheckouts {
     }
 
     /** A gateway has written and checked this {@link SignedOffer}, so its parts are passed on where they lie. */
-    private Payload underTermsOf(Unsealed unsealed, Checkout asked, String shopper, String key) throws BadRequest {
+    private Payload underTermsOf(Unsealed unsealed, OrderBody asked, String shopper, String key) throws BadRequest {
         Span offer = Span.of(unsealed.content());
         if (!FieldReader.spanOf(offer, SignedOffer.SHOPPER_FIELD_NUMBER).hasBytesOf(Span.of(shopper))) {
             throw Problem.INVALID_OFFER.because("the offer is another shopper's");
@@ -83,19 +83,17 @@ final class OfferedCheckouts {
         }
         Span basket = FieldReader.spanOf(offer, SignedOffer.BASKET_FIELD_NUMBER);
         Span terms = FieldReader.spanOf(offer, SignedOffer.TERMS_FIELD_NUMBER);
-        Checkout options = asked.toBuilder().clearOffer().clearBasket().build();
         writer.begin(Request.OFFERED_CHECKOUT_FIELD_NUMBER)
                 .span(Checkout.BASKET_FIELD_NUMBER, basket)
-                .integer(Checkout.EXPECTED_TOTAL_FIELD_NUMBER, FieldReader.integerOf(terms, Terms.TOTAL_FIELD_NUMBER))
-                .fields(Span.of(options.toByteArray()))
-                .span(Checkout.TERMS_FIELD_NUMBER, terms);
+                .integer(Checkout.EXPECTED_TOTAL_FIELD_NUMBER, FieldReader.integerOf(terms, Terms.TOTAL_FIELD_NUMBER));
+        asked.writeOptions(writer, Span.EMPTY).span(Checkout.TERMS_FIELD_NUMBER, terms);
         int lines = 0;
         for (var item = new FieldReader(basket); item.seek(Basket.ITEMS_FIELD_NUMBER); ) {
             lines++;
         }
         return new Payload(
                 writer.end().finish(),
-                FieldReader.spanOf(basket, Basket.MERCHANT_FIELD_NUMBER).text(),
+                FieldReader.spanOf(basket, Basket.MERCHANT_FIELD_NUMBER),
                 lines,
                 unsealed.keyVersion(),
                 FieldReader.integerOf(offer, SignedOffer.ISSUED_S_FIELD_NUMBER));

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Capture;
 import dev.tallowpay.domain.CartLine;
-import dev.tallowpay.domain.Checkout;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.OrderRef;
@@ -30,14 +29,7 @@ final class OperationReader {
         return request;
     }
 
-    /** The same for most requests, with no {@link Request} around it. */
-    static Checkout checkout(byte[] body) throws BadRequest {
-        Checkout checkout = JsonReader.parse(body, Bodies::checkout);
-        refuseFor(Requests.checkoutFault(checkout));
-        return checkout;
-    }
-
-    private static void refuseFor(@Nullable String fault) throws BadRequest {
+    static void refuseFor(@Nullable String fault) throws BadRequest {
         if (fault != null) {
             throw Problem.INVALID_FIELD.because(fault);
         }
@@ -45,8 +37,6 @@ final class OperationReader {
 
     private static Request.Builder operation(Request.Builder request, Target target, byte[] body) throws BadRequest {
         return switch (target.route()) {
-            case CHECKOUT -> request.setCheckout(checkout(body));
-            case QUOTE -> request.setQuote(JsonReader.parse(body, Bodies::quote));
             case ADD_TO_CART -> request.setAddToCart(JsonReader.parse(body, Bodies::cartLine));
             case SET_CART_LINE ->
                 request.setSetCartLine(lineIn(target).setQuantity(Bodies.number(body, Bodies.QUANTITY)));
@@ -87,6 +77,7 @@ final class OperationReader {
             case READ_FEED -> request.setReadFeed(FeedQueries.read(target));
             case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));
             case CLOSE_KEY -> withoutBody(request, body).setCloseKey(NOTHING).setKey(keyIn(target));
+            case CHECKOUT, QUOTE -> throw new IllegalArgumentException("it has an OrderBody");
             case MAKE_OFFER, OPENAPI, READY, FIT ->
                 throw new IllegalArgumentException("no tier serves " + target.route());
         };

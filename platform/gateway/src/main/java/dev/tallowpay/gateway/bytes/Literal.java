@@ -47,6 +47,11 @@ public final class Literal {
     }
 
     private boolean isWhollyAt(byte[] text, int index) {
-        return Arrays.equals(text, index, index + length, bytes, 0, length);
+        for (int at = 0; at < length; at++) {
+            if (text[index + at] != bytes[at]) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallowpay.rpc.wire.Span;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HexFormat;
@@ -23,6 +24,13 @@ final class Escapes {
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw new MalformedJson("a string has a wrong escape", text, start);
         }
+    }
+
+    static Span inUtf8(String decoded) {
+        int[] points = decoded.codePoints()
+                .map(point -> Character.getType(point) == Character.SURROGATE ? 0 : point)
+                .toArray();
+        return Span.of(new String(points, 0, points.length));
     }
 
     private static String unescape(CharSequence escaped) {

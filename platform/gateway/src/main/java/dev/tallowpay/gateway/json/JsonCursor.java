@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tallowpay.gateway.bytes.Literal;
 import dev.tallowpay.gateway.bytes.Words;
+import dev.tallowpay.rpc.wire.Span;
 
 /**
  * Walks JSON (RFC 8259) in place, strictly, and makes no object but the strings that it is asked for. Setting up a
@@ -121,6 +122,18 @@ public final class JsonCursor {
         }
         at = end + 1;
         return ascii(start, end);
+    }
+
+    /** The same in UTF-8, where it lies if it can. Half a surrogate pair, which has no such form, becomes a zero byte. */
+    public Span utf8() throws MalformedJson {
+        int start = at + 1;
+        int end = endOfPlain(text, start);
+        if (end == text.length || text[end] != '"') {
+            at = end;
+            return Escapes.inUtf8(restOfString(start));
+        }
+        at = end + 1;
+        return new Span(text, start, end - start);
     }
 
     @SuppressWarnings("deprecation") // The other constructors first find out what their charset is.

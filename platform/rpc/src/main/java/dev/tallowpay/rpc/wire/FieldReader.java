@@ -13,8 +13,8 @@ import com.google.protobuf.WireFormat;
  * a node of this cluster wrote: text is not checked, and a malformed message is a bug and throws.
  */
 public final class FieldReader {
-    /** The bits of a tag that goes on, or whose field has neither a number nor a length. */
-    private static final int NO_SHORT_TAG = 0b1000_0101;
+    private static final int NEITHER_VARINT_NOR_LENGTH = 0b101;
+    private static final int NO_SHORT_TAG = 0x80 | NEITHER_VARINT_NOR_LENGTH;
 
     private final byte[] bytes;
     private int end;
@@ -100,12 +100,33 @@ public final class FieldReader {
     }
 
     private boolean readAny() {
-        int valueStart = afterVarint(bytes, at);
-        tag = (int) varintAt(bytes, at);
-        value = valueAt(bytes, valueStart, tag);
-        at = afterValue(bytes, valueStart, tag);
+        tag = (int) readVarint();
+        if ((tag & NEITHER_VARINT_NOR_LENGTH) != 0) {
+            int start = at;
+            at += fixedBytes(WireFormat.getTagWireType(tag));
+            value = valueAt(bytes, start, tag);
+        } else {
+            value = readVarint();
+            if ((tag & WIRETYPE_LENGTH_DELIMITED) != 0) {
+                check(value >= 0 && value <= end - at);
+                at += (int) value;
+            }
+        }
         check(at <= end);
         return true;
+    }
+
+    private long readVarint() {
+        int next = at;
+        long result = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte part = bytes[next++];
+            result |= (part & 0x7FL) << shift;
+            if (part >= 0) {
+                at = next;
+                return result;
+            }
+        }
     }
 
     public int number() {

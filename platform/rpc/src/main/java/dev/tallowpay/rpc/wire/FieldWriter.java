@@ -64,31 +64,6 @@ public final class FieldWriter {
         return this;
     }
 
-    /** For a string field that is not optional, nor in a oneof. Short ASCII is written with no copy in between. */
-    public FieldWriter text(int field, String text) {
-        int length = text.length();
-        if (length == 0 || length > Byte.MAX_VALUE) {
-            return span(field, Span.of(text));
-        }
-        int start = at;
-        tag(field, WIRETYPE_LENGTH_DELIMITED, length);
-        byte[] target = bytes;
-        int first = at + 1;
-        int all = 0;
-        for (int i = 0; i < length; i++) {
-            char next = text.charAt(i);
-            target[first + i] = (byte) next;
-            all |= next;
-        }
-        if (all > Byte.MAX_VALUE) {
-            at = start;
-            return span(field, Span.of(text));
-        }
-        target[at] = (byte) length;
-        at = first + length;
-        return this;
-    }
-
     /** Fields that are written already. */
     public FieldWriter fields(Span written) {
         reserve(written.length());

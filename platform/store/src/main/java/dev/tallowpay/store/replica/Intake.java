@@ -88,11 +88,11 @@ final class Intake {
     }
 
     void take(Request asked) {
-        Request request = RequestHeads.asksForTheClock(asked.body())
+        boolean write = RequestHeads.isCommand(asked.body());
+        Request request = !write && RequestHeads.asksForTheClock(asked.body())
                 ? new Request(
                         asked.call(), reply -> asked.done().accept(Answers.withClock(reply, writes.clockMillis())))
                 : asked;
-        boolean write = RequestHeads.isCommand(request.call().body());
         boolean fits = !write
                 || (request.bytes() <= MAX_WRITE_BYTES && applier.progress().hasRoom());
         if (!open()) {

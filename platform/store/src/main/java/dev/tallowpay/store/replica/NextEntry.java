@@ -52,7 +52,7 @@ final class NextEntry {
         }
         writes.add(write);
         contexts.add(write.context());
-        commands.add(write.body());
+        commands.add(write.ready());
         bytes += write.bytes();
     }
 

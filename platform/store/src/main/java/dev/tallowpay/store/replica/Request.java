@@ -1,10 +1,14 @@
 package dev.tallowpay.store.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Feedback;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.state.Prepared;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call that the replica has taken and not yet answered. Only its fields may be read off the loop. It has copies of what
@@ -22,7 +26,7 @@ final class Request {
     private final int tokenKey;
     private final int bytes;
     private final int fetchesLeft;
-    private byte[] body;
+    private Prepared.@Nullable Ready ready;
 
     Request(Call call, Consumer<Reply> done) {
         this(call, done, MOST_FETCHES);
@@ -36,8 +40,7 @@ final class Request {
         feedback = context.feedback();
         deadlineNanos = context.deadline().nanos();
         tokenKey = context.tokenKey();
-        body = call.body();
-        bytes = body.length;
+        bytes = call.body().length;
     }
 
     /** One failure may be a file that was merged away. A second is more likely damage. */
@@ -65,13 +68,17 @@ final class Request {
         return context;
     }
 
-    /** The call's; or, for a command that is ready, what the log will hold. */
     byte[] body() {
-        return body;
+        return call.body();
     }
 
-    void logAs(byte[] command) {
-        body = command;
+    void logAs(Prepared.Ready command) {
+        ready = command;
+    }
+
+    /** Only after {@link #logAs}. */
+    Prepared.Ready ready() {
+        return requireNonNull(ready);
     }
 
     /** Of the call's body. */

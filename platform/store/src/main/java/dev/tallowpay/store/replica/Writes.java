@@ -74,7 +74,7 @@ final class Writes {
             Answer invalid = Answer.newBuilder().setInvalid(objection.get()).build();
             backlog.reply(write, new Reply.Answer(invalid.toByteArray()));
         } else {
-            write.logAs(ready.command());
+            write.logAs(ready);
             if (!takingMore && next.size() == waiting.size() && !next.isFull()) {
                 next.add(write);
             }

@@ -23,10 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a request for a {@link Checkout} where it lies, and makes a {@link FlatCheckout} of it. */
 final class CheckoutRequest {
-    private static final long NOT_SEARCHED = RecordLayout.NOT_SEARCHED;
+    private static final long NOT_SEARCHED = FlatCheckout.NOT_SEARCHED;
 
-    private final RecordLayout.Draft draft = new RecordLayout.Draft();
-    private CheckoutExtras extras = CheckoutExtras.NONE;
+    private final FlatCheckout draft = new FlatCheckout();
     private Span serial = Span.EMPTY;
 
     /** The checkout's fields from its first line on. */
@@ -51,19 +50,17 @@ final class CheckoutRequest {
         return draft.searchedBefore == NOT_SEARCHED && serial.length() == 0;
     }
 
-    boolean clearsBought() {
-        return (draft.flags & RecordLayout.CLEARS_BOUGHT) != 0;
-    }
-
-    /** It is good until the scratch is used again. */
-    RecordLayout.Draft draft(FieldWriter scratch) {
+    /** The writer is only scratch. */
+    FlatCheckout finish(FieldWriter scratch) {
         draft.serial =
                 serial.length() == Names.SERIAL_BYTES ? serial.toByteArray() : Names.serialOfSpelling(spelling());
+        draft.hashKeyRow();
+        scratch.span(Entry.SERIAL_FIELD_NUMBER, Span.of(draft.serial));
         for (Fields in = new Fields(lines); in.has(Checkout.LINES_FIELD_NUMBER); ) {
             scratch.presentSpan(Entry.LINES_FIELD_NUMBER, in.bytes());
         }
         scratch.span(Entry.REFERENCE_FIELD_NUMBER, reference);
-        draft.details = (extras.exist() ? extras.write(scratch) : scratch).lend();
+        draft.shared = Span.of((draft.extras.exist() ? draft.extras.write(scratch) : scratch).finish());
         return draft;
     }
 
@@ -100,9 +97,7 @@ final class CheckoutRequest {
         readCheckout(in);
         draft.epoch = in.fixed(Write.EPOCH_FIELD_NUMBER);
         if (in.hasHigh(Write.WARRANT_FIELD_NUMBER)) {
-            draft.flags |= RecordLayout.HAS_WARRANT;
-            draft.warrant = in.bytes();
-            FlatWarrant.read(draft.warrant);
+            draft.readWarrant(in.bytes());
         }
         in.leave(outer);
         return true;
@@ -165,13 +160,13 @@ final class CheckoutRequest {
             reference = in.text();
         }
         long holdS = Integer.toUnsignedLong((int) in.number(Checkout.HOLD_S_FIELD_NUMBER));
-        flag(RecordLayout.CLEARS_CART, in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0);
+        flag(FlatCheckout.CLEARS_CART, in.number(Checkout.CLEAR_CART_FIELD_NUMBER) != 0);
         long reservation = in.number(Checkout.RESERVATION_FIELD_NUMBER);
         FlatTerms terms = FlatTerms.in(in, Checkout.TERMS_FIELD_NUMBER);
         draft.total = terms.totalWith(draft.total);
-        extras = new CheckoutExtras(holdS, reservation, terms);
-        flag(RecordLayout.HAS_EXTRAS, extras.exist());
-        flag(RecordLayout.CLEARS_BOUGHT, in.number(Checkout.CLEAR_BOUGHT_FIELD_NUMBER) != 0);
+        draft.extras = new CheckoutExtras(holdS, reservation, terms);
+        flag(FlatCheckout.HAS_EXTRAS, draft.extras.exist());
+        flag(FlatCheckout.CLEARS_BOUGHT, in.number(Checkout.CLEAR_BOUGHT_FIELD_NUMBER) != 0);
         in.leave(outer);
     }
 

@@ -16,32 +16,59 @@ import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Warrant;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.table.RowKind;
 import dev.tallowpay.store.table.StorageKeys;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A valid checkout as one {@linkplain RecordLayout record}, with its fields at fixed places and its hashes worked out. From
- * format 7 a leader logs it in place of the request. Until then each replica makes it for itself. See
- * journal/logged-records.md.
+ * A valid checkout, with its hashes worked out and the bytes that go into its entries as they are. From format 7 a leader
+ * logs it in place of the request. Until then each replica makes it for itself. See journal/logged-records.md.
+ *
+ * <p>Its fields are set by whoever reads it, and never after: {@link CheckoutRequest}, {@link RecordLayout} or {@link
+ * PackedCheckouts}.
  */
 public final class FlatCheckout {
-    private final byte[] record;
-    private final Owner shopper;
-    private final Owner merchant;
-    private final byte[] serial;
-    private final CheckoutExtras extras;
-    private final @Nullable FlatWarrant warrant;
+    static final int NOT_SEARCHED = -1;
 
-    private FlatCheckout(byte[] record, Owner shopper, Owner merchant, byte[] serial) {
-        this.record = record;
-        this.shopper = shopper;
-        this.merchant = merchant;
-        this.serial = serial;
-        extras = has(RecordLayout.HAS_EXTRAS) ? CheckoutExtras.in(shared()) : CheckoutExtras.NONE;
-        warrant = has(RecordLayout.HAS_WARRANT) ? FlatWarrant.read(RecordLayout.warrant(record)) : null;
-    }
+    static final int CLEARS_CART = 1;
+    static final int HAS_EXTRAS = 2;
+    static final int HAS_WARRANT = 4;
+    static final int CLEARS_BOUGHT = 8;
+    static final int ALL_FLAGS = CLEARS_CART | HAS_EXTRAS | HAS_WARRANT | CLEARS_BOUGHT;
+
+    static final byte SERIAL_TAG = Entry.SERIAL_FIELD_NUMBER * Fields.TAG + Fields.BYTES;
+
+    /** Among the shared fields, after the serial with its tag and length. */
+    static final int DETAILS_AT = 2 + Names.SERIAL_BYTES;
+
+    private static final byte[] NO_SERIAL = {};
+
+    long searchedBefore = NOT_SEARCHED;
+    long openingCredit;
+    long epoch;
+    long afterMs;
+    long total;
+    int flags;
+    Owner shopper = Owner.NOBODY;
+    Owner merchant = Owner.NOBODY;
+    Span key = Span.EMPTY;
+
+    /** They end the key. */
+    int requestIdBytes;
+
+    byte[] serial = NO_SERIAL;
+    int keyRowHash;
+
+    /** The fields of an {@link Entry} that both sides have. */
+    Span shared = Span.EMPTY;
+
+    CheckoutExtras extras = CheckoutExtras.NONE;
+    Span warrantBytes = Span.EMPTY;
+    private @Nullable FlatWarrant warrant;
+
+    FlatCheckout() {}
 
     /**
      * Of a command of the log. Null for any other, for one whose key was recalled, and for one that is invalid or oddly
@@ -49,11 +76,13 @@ public final class FlatCheckout {
      */
     public static @Nullable FlatCheckout of(byte[] command, FieldWriter scratch) {
         if (RecordLayout.isRecord(command)) {
-            return read(command);
+            return RecordLayout.read(command);
         }
         CheckoutRequest request = CheckoutRequest.of(command);
-        // Only a record of format 9 clears what was bought, so that replicas of earlier releases take the same way.
-        return request == null || request.clearsBought() ? null : ifItFits(request.draft(scratch));
+        FlatCheckout checkout = request == null ? null : request.finish(scratch);
+        // Only what a leader of format 9 packed clears what was bought, so that replicas of earlier releases take the
+        // same way.
+        return checkout != null && RecordLayout.hasRoomFor(checkout) && !checkout.clearsBought() ? checkout : null;
     }
 
     /** Likewise of a caller's request, for a leader whose search covers the segments before this one. */
@@ -62,52 +91,57 @@ public final class FlatCheckout {
         if (request == null || !request.isAsSent()) {
             return null;
         }
-        RecordLayout.Draft draft = request.draft(scratch);
-        draft.searchedBefore = searchedBefore;
-        return ifItFits(draft);
+        FlatCheckout checkout = request.finish(scratch);
+        checkout.searchedBefore = searchedBefore;
+        return RecordLayout.hasRoomFor(checkout) ? checkout : null;
     }
 
-    private static @Nullable FlatCheckout ifItFits(RecordLayout.Draft draft) {
-        return draft.fits() ? of(draft) : null;
+    /** From the shopper and the serial. */
+    void hashKeyRow() {
+        keyRowHash = StorageKeys.shortHash(StorageKeys.row(shopper.key(), RowKind.EXPIRING_KEY, Span.of(serial)));
     }
 
-    static FlatCheckout of(RecordLayout.Draft draft) {
-        return new FlatCheckout(RecordLayout.write(draft), draft.shopper, draft.merchant, draft.serial);
-    }
-
-    /** Null unless the record is whole. */
-    static @Nullable FlatCheckout read(byte[] record) {
-        if (!RecordLayout.isWhole(record)) {
-            return null;
-        }
-        try {
-            return new FlatCheckout(
-                    record,
-                    RecordLayout.shopper(record),
-                    RecordLayout.merchant(record),
-                    RecordLayout.serial(record).toByteArray());
-        } catch (InvalidRequest e) {
-            return null;
+    /** From the flags and the shared fields. */
+    void readExtras() {
+        if (has(HAS_EXTRAS)) {
+            extras = CheckoutExtras.in(shared);
         }
     }
 
-    /** As a command. */
+    void readWarrant(Span bytes) {
+        flags |= HAS_WARRANT;
+        warrantBytes = bytes;
+        warrant = FlatWarrant.read(bytes);
+    }
+
+    /** An epoch is drawn at random, so any will do. */
+    boolean canTakePreambleOf(FlatCheckout other) {
+        return searchedBefore == other.searchedBefore
+                && openingCredit == other.openingCredit
+                && (epoch == 0) == (other.epoch == 0);
+    }
+
+    /** As a command. It is made anew. */
     public byte[] record() {
-        return record;
+        return RecordLayout.write(this);
+    }
+
+    public int recordBytes() {
+        return RecordLayout.bytesOf(this);
     }
 
     public Checkout toCheckout() {
-        Entry shared = Fields.parse(Entry.parser(), shared().toByteArray());
+        Entry entry = Fields.parse(Entry.parser(), shared.toByteArray());
         Checkout.Builder checkout = Checkout.newBuilder()
                 .setMerchant(merchant.id().text())
-                .addAllLines(shared.getLinesList())
-                .setReference(shared.getReference())
-                .setHoldS(shared.getHoldS())
+                .addAllLines(entry.getLinesList())
+                .setReference(entry.getReference())
+                .setHoldS(entry.getHoldS())
                 .setClearCart(clearsCart())
                 .setClearBought(clearsBought())
-                .setReservation(shared.getReservation());
-        if (shared.hasTerms()) {
-            checkout.setTerms(shared.getTerms());
+                .setReservation(entry.getReservation());
+        if (entry.hasTerms()) {
+            checkout.setTerms(entry.getTerms());
         }
         return checkout.build();
     }
@@ -120,8 +154,7 @@ public final class FlatCheckout {
                 .setCheckout(toCheckout())
                 .setEpoch(epoch());
         if (warrant != null) {
-            write.setWarrant(
-                    Fields.parse(Warrant.parser(), RecordLayout.warrant(record).toByteArray()));
+            write.setWarrant(Fields.parse(Warrant.parser(), warrantBytes.toByteArray()));
         }
         Request.Builder request = Request.newBuilder()
                 .setOpeningCredit(openingCredit())
@@ -132,15 +165,15 @@ public final class FlatCheckout {
     }
 
     public long openingCredit() {
-        return RecordLayout.openingCredit(record);
+        return openingCredit;
     }
 
     public long afterMs() {
-        return RecordLayout.afterMs(record);
+        return afterMs;
     }
 
     public boolean anySku(Predicate<Span> test) {
-        Fields in = new Fields(RecordLayout.details(record));
+        Fields in = new Fields(details());
         while (in.has(Entry.LINES_FIELD_NUMBER)) {
             if (test.test(FieldReader.spanOf(in.bytes(), OrderLine.SKU_FIELD_NUMBER))) {
                 return true;
@@ -150,8 +183,7 @@ public final class FlatCheckout {
     }
 
     public OptionalLong searchedBefore() {
-        int before = RecordLayout.searchedBefore(record);
-        return before == RecordLayout.NOT_SEARCHED ? OptionalLong.empty() : OptionalLong.of(before);
+        return searchedBefore == NOT_SEARCHED ? OptionalLong.empty() : OptionalLong.of(searchedBefore);
     }
 
     /** Its {@linkplain StorageKeys#owner key}, like the merchant's. */
@@ -181,11 +213,11 @@ public final class FlatCheckout {
 
     /** The {@link StorageKeys#hash} of the row that its key would have if an edit had used it. */
     public long keyRowHash() {
-        return StorageKeys.spread(RecordLayout.keyRowHash(record));
+        return StorageKeys.spread(keyRowHash);
     }
 
     public long total() {
-        return RecordLayout.total(record);
+        return total;
     }
 
     /** The earliest that has all its fields. */
@@ -200,11 +232,11 @@ public final class FlatCheckout {
     }
 
     public boolean clearsCart() {
-        return has(RecordLayout.CLEARS_CART);
+        return has(CLEARS_CART);
     }
 
     public boolean clearsBought() {
-        return has(RecordLayout.CLEARS_BOUGHT);
+        return has(CLEARS_BOUGHT);
     }
 
     public long reservation() {
@@ -220,7 +252,7 @@ public final class FlatCheckout {
     }
 
     public long epoch() {
-        return RecordLayout.epoch(record);
+        return epoch;
     }
 
     public Movement movement() {
@@ -232,19 +264,18 @@ public final class FlatCheckout {
                 0,
                 0,
                 Span.of(serial),
-                extras.beforeTerms(shared()),
+                extras.beforeTerms(shared),
                 extras.holdS(),
                 reservation(),
                 0,
                 terms(),
-                key(),
+                key,
                 serial);
     }
 
     /** The {@link Answer} once it is applied. */
     public byte[] answer(FieldWriter out, long timeMs) {
-        Span key = key();
-        Span requestId = key.skip(key.length() - RecordLayout.requestIdBytes(record));
+        Span requestId = key.skip(key.length() - requestIdBytes);
         return out.integer(Answer.TIME_MS_FIELD_NUMBER, timeMs)
                 .begin(Answer.DECISION_FIELD_NUMBER)
                 .presentSpan(Decision.REQUEST_ID_FIELD_NUMBER, requestId)
@@ -254,18 +285,15 @@ public final class FlatCheckout {
     }
 
     private Key parseKey() {
-        return Fields.parse(Key.parser(), key().toByteArray());
+        return Fields.parse(Key.parser(), key.toByteArray());
     }
 
-    private Span key() {
-        return RecordLayout.key(record);
+    /** The shared fields after the serial. */
+    Span details() {
+        return shared.skip(DETAILS_AT);
     }
 
-    private Span shared() {
-        return RecordLayout.shared(record);
-    }
-
-    private boolean has(int flag) {
-        return RecordLayout.has(record, flag);
+    boolean has(int flag) {
+        return (flags & flag) != 0;
     }
 }

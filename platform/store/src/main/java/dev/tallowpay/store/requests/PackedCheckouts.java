@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Text;
@@ -13,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checkouts of one entry, as {@linkplain ColumnWriter columns}. A log has them so from format 9. Each replica makes
- * their {@linkplain RecordLayout records} again, and works out the slots and hashes. See journal/dense-log.md.
+ * The checkouts of one entry, as {@linkplain ColumnWriter columns}. A log has them so from format 9. Each replica works
+ * out their slots and hashes again. See journal/dense-log.md.
  *
  * <pre>
  *            text                                                 noise
@@ -28,52 +29,51 @@ import org.jspecify.annotations.Nullable;
  * lengths, and whatever is in UTF-8. The {@linkplain PackedDetails details} have the total.
  */
 public final class PackedCheckouts {
-    private static final int OTHER = RecordLayout.ALL_FLAGS + 1;
+    private static final int OTHER = FlatCheckout.ALL_FLAGS + 1;
     private static final int PREAMBLE = OTHER + 1;
     private static final int NO_TEXT = 0;
     private static final int FIRST_COLUMN_BYTES = 1024;
+    private static final int LEAST_USUAL_NOISE_BYTES = 32;
 
     private final ColumnWriter out = new ColumnWriter(FIRST_COLUMN_BYTES);
 
-    /** The last record that had a preamble in this entry. */
-    private byte @Nullable [] first;
+    /** The last that had a preamble in this entry. */
+    private @Nullable FlatCheckout first;
 
     private long afterMs;
 
-    /** Returns false, and only notes its place, unless the command is a record. */
-    public boolean add(byte[] command) {
-        if (!RecordLayout.isRecord(command)) {
-            out.text.number(OTHER);
-            return false;
-        }
-        if (first == null || !RecordLayout.canTakePreambleOf(command, first)) {
-            first = command;
-            out.text.number(PREAMBLE);
-            out.noise.signed(RecordLayout.searchedBefore(command));
-            out.noise.number(RecordLayout.openingCredit(command));
-            out.noise.number(RecordLayout.epoch(command));
-        }
-        addBody(command);
-        return true;
+    /** Notes the place of a command that is not packed. */
+    public void addOther() {
+        out.text.number(OTHER);
     }
 
-    private void addBody(byte[] record) {
-        out.text.number(RecordLayout.flags(record));
-        if (RecordLayout.has(record, RecordLayout.HAS_WARRANT)) {
-            out.text.withLength(RecordLayout.warrant(record));
+    public void add(FlatCheckout checkout) {
+        if (first == null || !checkout.canTakePreambleOf(first)) {
+            first = checkout;
+            out.text.number(PREAMBLE);
+            out.noise.signed(checkout.searchedBefore);
+            out.noise.number(checkout.openingCredit);
+            out.noise.number(checkout.epoch);
         }
-        Fields key = new Fields(RecordLayout.key(record));
+        out.text.number(checkout.flags);
+        if (checkout.has(FlatCheckout.HAS_WARRANT)) {
+            out.text.withLength(checkout.warrantBytes);
+        }
+        addKey(new Fields(checkout.key));
+        out.text.withLength(checkout.shopper.id());
+        out.text.withLength(checkout.merchant.id());
+        PackedDetails.write(out, checkout.details(), checkout.total);
+        out.noise.put(checkout.serial, 0, Names.SERIAL_BYTES);
+        out.noise.signed(checkout.afterMs - afterMs);
+        afterMs = checkout.afterMs;
+    }
+
+    private void addKey(Fields key) {
         addText(key, Key.TEXT_FIELD_NUMBER);
         Span fingerprint = key.has(Key.FINGERPRINT_FIELD_NUMBER) ? key.bytes() : Span.EMPTY;
         out.text.number(fingerprint.length());
         out.noise.put(fingerprint);
         addText(key, Key.REQUEST_ID_FIELD_NUMBER);
-        out.text.withLength(RecordLayout.shoppersId(record));
-        out.text.withLength(RecordLayout.merchantsId(record));
-        PackedDetails.write(out, RecordLayout.details(record), RecordLayout.total(record));
-        out.noise.put(RecordLayout.serial(record));
-        out.noise.signed(RecordLayout.afterMs(record) - afterMs);
-        afterMs = RecordLayout.afterMs(record);
     }
 
     private void addText(Fields key, int field) {
@@ -106,68 +106,78 @@ public final class PackedCheckouts {
     /** The entry's commands in their order, with null for each that is no checkout. */
     public static List<@Nullable FlatCheckout> read(ByteString packed) {
         ColumnReader in = ColumnReader.of(Span.of(packed.toByteArray()));
-        List<@Nullable FlatCheckout> checkouts = new ArrayList<>(in.noise().restBytes() / Names.SERIAL_BYTES);
-        RecordLayout.Draft draft = new RecordLayout.Draft();
-        Scratch keys = new Scratch();
-        PackedDetails details = new PackedDetails();
+        List<@Nullable FlatCheckout> checkouts = new ArrayList<>(in.noise().restBytes() / LEAST_USUAL_NOISE_BYTES);
+        Chunks messages = new Chunks(in.text().restBytes() * 3 / 2 + in.noise().restBytes());
+        FlatCheckout last = new FlatCheckout();
         while (!in.text().isAtEnd()) {
             int head = (int) in.text().number();
             if (head == OTHER) {
                 checkouts.add(null);
             } else if (head == PREAMBLE) {
-                draft.searchedBefore = in.noise().signed();
-                draft.openingCredit = in.noise().number();
-                draft.epoch = in.noise().number();
+                last = following(last);
+                last.searchedBefore = in.noise().signed();
+                last.openingCredit = in.noise().number();
+                last.epoch = in.noise().number();
             } else {
-                Fields.check((head & ~RecordLayout.ALL_FLAGS) == 0);
-                draft.flags = head;
-                readBody(in, draft, keys, details);
-                checkouts.add(FlatCheckout.of(draft));
+                Fields.check((head & ~FlatCheckout.ALL_FLAGS) == 0);
+                last = following(last);
+                last.flags = head;
+                readBody(in, last, messages);
+                checkouts.add(last);
             }
         }
         in.noise().finish();
         return checkouts;
     }
 
-    private static void readBody(ColumnReader in, RecordLayout.Draft draft, Scratch keys, PackedDetails details) {
-        if ((draft.flags & RecordLayout.HAS_WARRANT) != 0) {
-            draft.warrant = in.text().bytes();
+    private static FlatCheckout following(FlatCheckout last) {
+        FlatCheckout next = new FlatCheckout();
+        next.searchedBefore = last.searchedBefore;
+        next.openingCredit = last.openingCredit;
+        next.epoch = last.epoch;
+        next.afterMs = last.afterMs;
+        return next;
+    }
+
+    private static void readBody(ColumnReader in, FlatCheckout checkout, Chunks out) {
+        if (checkout.has(FlatCheckout.HAS_WARRANT)) {
+            checkout.readWarrant(in.text().bytes());
         }
-        readKey(in, draft, keys);
-        draft.shopper = Parties.ownerOf(Party.SHOPPER_FIELD_NUMBER, in.text().bytes());
-        draft.merchant = Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text().bytes());
-        draft.total = details.read(in);
-        draft.details = details.details();
-        draft.serial = in.noise().next(Names.SERIAL_BYTES).toByteArray();
-        draft.afterMs += in.noise().signed();
+        readKey(in, checkout, out);
+        checkout.shopper = Parties.ownerOf(Party.SHOPPER_FIELD_NUMBER, in.text().bytes());
+        checkout.merchant =
+                Parties.ownerOf(Party.MERCHANT_FIELD_NUMBER, in.text().bytes());
+
+        out.room(Names.SERIAL_BYTES);
+        out.at += FlatCheckout.DETAILS_AT;
+        checkout.total = PackedDetails.read(in, out);
+        checkout.shared = out.take();
+        Span serial = in.noise().next(Names.SERIAL_BYTES);
+        Puts.span(out.bytes, checkout.shared.offset(), Entry.SERIAL_FIELD_NUMBER, serial);
+        checkout.serial = serial.toByteArray();
+        checkout.afterMs += in.noise().signed();
+        checkout.hashKeyRow();
+        checkout.readExtras();
     }
 
-    private static void readKey(ColumnReader in, RecordLayout.Draft draft, Scratch keys) {
-        int form = (int) in.text().number();
-        Span text = spelling(in, form);
+    private static void readKey(ColumnReader in, FlatCheckout checkout, Chunks out) {
+        readText(in, (int) in.text().number(), Key.TEXT_FIELD_NUMBER, out);
         Span fingerprint = in.noise().next((int) in.text().number());
-        int idsForm = (int) in.text().number();
-        Span id = idsForm == NO_TEXT ? Span.EMPTY : spelling(in, idsForm);
-
-        byte[] key = keys.with(text.length() + fingerprint.length() + id.length());
-        int at = putText(key, 0, Key.TEXT_FIELD_NUMBER, form, text);
-        at = Puts.span(key, at, Key.FINGERPRINT_FIELD_NUMBER, fingerprint);
-        at = idsForm == NO_TEXT ? at : putText(key, at, Key.REQUEST_ID_FIELD_NUMBER, idsForm, id);
-        draft.key = new Span(key, 0, at);
-        draft.requestIdBytes = idsForm == NO_TEXT ? 0 : bytesOfText(id);
+        out.room(fingerprint.length());
+        out.at = Puts.span(out.bytes, out.at, Key.FINGERPRINT_FIELD_NUMBER, fingerprint);
+        int form = (int) in.text().number();
+        checkout.requestIdBytes = form == NO_TEXT ? 0 : readText(in, form, Key.REQUEST_ID_FIELD_NUMBER, out);
+        checkout.key = out.take();
     }
 
-    private static Span spelling(ColumnReader in, int form) {
+    /** Returns the length of the {@link Text}. */
+    private static int readText(ColumnReader in, int form, int field, Chunks out) {
         int length = (int) in.text().number();
-        return (form == Text.UTF8_FIELD_NUMBER ? in.text() : in.noise()).next(length);
-    }
-
-    private static int putText(byte[] key, int at, int field, int form, Span spelling) {
-        int inside = Puts.begin(key, at, field, bytesOfText(spelling));
-        return spelling.copyTo(key, Puts.begin(key, inside, form, spelling.length()));
-    }
-
-    private static int bytesOfText(Span spelling) {
-        return Puts.headBytes(spelling.length()) + spelling.length();
+        Span spelling = (form == Text.UTF8_FIELD_NUMBER ? in.text() : in.noise()).next(length);
+        int textBytes = Puts.headBytes(length) + length;
+        out.room(length);
+        int inside = Puts.begin(out.bytes, out.at, field, textBytes);
+        out.at = spelling.copyTo(out.bytes, Puts.begin(out.bytes, inside, form, length));
+        return textBytes;
     }
 }

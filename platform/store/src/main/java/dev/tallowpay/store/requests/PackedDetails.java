@@ -4,11 +4,9 @@ import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.OrderLine;
-import java.util.Arrays;
 
 /**
- * An order's amount, and the fields of its {@link Entry} after the serial, as {@linkplain ColumnWriter columns}. An object
- * reads them back, one order at a time.
+ * An order's amount, and the fields of its {@link Entry} after the serial, as {@linkplain ColumnWriter columns}.
  *
  * <pre>
  *            text                                        noise
@@ -19,11 +17,7 @@ import java.util.Arrays;
 final class PackedDetails {
     private static final int NO_MORE_LINES = 0;
 
-    /** Of a line and its three fields. */
-    private static final int HEADS_BYTES = 4 * Puts.HEAD_BYTES;
-
-    private byte[] bytes = new byte[256];
-    private int at;
+    private PackedDetails() {}
 
     /** The details must have been checked. */
     static void write(ColumnWriter out, Span details, long amount) {
@@ -46,48 +40,38 @@ final class PackedDetails {
         out.text.withLength(in.rest());
     }
 
-    /** Returns the amount. */
-    long read(ColumnReader in) {
+    /** Adds the fields to the message that is being written, and returns the amount. */
+    static long read(ColumnReader in, Chunks out) {
         Fields text = in.text();
         long amount = 0;
-        at = 0;
         for (int head = (int) text.number(); head != NO_MORE_LINES; head = (int) text.number()) {
             Span sku = text.next(head - 1);
             long quantity = text.number();
             long price = in.noise().number();
-            putLine(sku, quantity, price);
+            putLine(out, sku, quantity, price);
             amount += quantity * price;
         }
         amount += text.signed();
-        Span others = text.bytes();
-        if (others.length() > 0) {
-            room(others.length());
-            at = others.copyTo(bytes, at);
+        int others = (int) text.number();
+        if (others != 0) {
+            Span fields = text.next(others);
+            out.room(others);
+            out.at = fields.copyTo(out.bytes, out.at);
         }
         return amount;
     }
 
-    /** Those that were last read. */
-    Span details() {
-        return new Span(bytes, 0, at);
-    }
-
-    private void putLine(Span sku, long quantity, long price) {
-        room(sku.length());
+    private static void putLine(Chunks out, Span sku, long quantity, long price) {
+        out.room(sku.length());
+        byte[] bytes = out.bytes;
         int length = fieldBytes(sku.length()) + sku.length() + fieldBytes(quantity) + fieldBytes(price);
-        int next = Puts.begin(bytes, at, Entry.LINES_FIELD_NUMBER, length);
-        next = Puts.span(bytes, next, OrderLine.SKU_FIELD_NUMBER, sku);
-        next = Puts.number(bytes, next, OrderLine.QUANTITY_FIELD_NUMBER, quantity);
-        at = Puts.number(bytes, next, OrderLine.PRICE_FIELD_NUMBER, price);
+        int at = Puts.begin(bytes, out.at, Entry.LINES_FIELD_NUMBER, length);
+        at = Puts.span(bytes, at, OrderLine.SKU_FIELD_NUMBER, sku);
+        at = Puts.number(bytes, at, OrderLine.QUANTITY_FIELD_NUMBER, quantity);
+        out.at = Puts.number(bytes, at, OrderLine.PRICE_FIELD_NUMBER, price);
     }
 
     private static int fieldBytes(long varint) {
         return varint == 0 ? 0 : Puts.headBytes(varint);
-    }
-
-    private void room(int contentBytes) {
-        if (contentBytes + HEADS_BYTES > bytes.length - at) {
-            bytes = Arrays.copyOf(bytes, 2 * (at + contentBytes + HEADS_BYTES));
-        }
     }
 }

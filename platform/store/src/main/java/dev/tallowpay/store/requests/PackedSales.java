@@ -22,7 +22,7 @@ import java.util.function.IntConsumer;
  * </pre>
  *
  * A run holds for the sales that follow it. An unpacked one stands for the next of the parcel's sends. The
- * {@linkplain PackedDetails details} have the change. Those of a plain sale are only lines and a reference.
+ * {@linkplain Chunks details} have the change. Those of a plain sale are only lines and a reference.
  */
 final class PackedSales {
     private static final int UNPACKED = 0;
@@ -101,7 +101,7 @@ final class PackedSales {
         Fields.check(entriesBytes >= 0 && entriesBytes <= Messenger.MAX_BYTES);
         into.expect((int) count);
         byte[] entries = new byte[(int) entriesBytes + Puts.HEAD_BYTES];
-        PackedDetails details = new PackedDetails();
+        Chunks details = new Chunks(USUAL_COLUMN_BYTES);
         int at = 0;
         long epoch = 0;
         long timeMs = 0;
@@ -126,10 +126,10 @@ final class PackedSales {
     }
 
     private static FlatEntry readSale(
-            ColumnReader in, PackedDetails details, boolean plain, long timeMs, byte[] out, int from) {
+            ColumnReader in, Chunks details, boolean plain, long timeMs, byte[] out, int from) {
         Span shopper = in.text().bytes();
         Span serial = in.noise().next(Names.SERIAL_BYTES);
-        long change = details.read(in);
+        long change = PackedDetails.read(in, details);
 
         int at = Puts.signed(out, from, Entry.TIME_MS_FIELD_NUMBER, timeMs);
         at = Puts.begin(out, at, Entry.COUNTERPARTY_FIELD_NUMBER, Puts.headBytes(shopper.length()) + shopper.length());
@@ -139,7 +139,7 @@ final class PackedSales {
         at = Puts.signed(
                 out, at, Entry.HELD_CHANGE_FIELD_NUMBER, plain ? 0 : in.noise().signed());
         at = Puts.span(out, at, Entry.SERIAL_FIELD_NUMBER, serial);
-        Span bytes = new Span(out, from, details.details().copyTo(out, at) - from);
+        Span bytes = new Span(out, from, details.lend().copyTo(out, at) - from);
         return plain
                 ? FlatEntry.plainOrder(
                         bytes,

@@ -36,7 +36,7 @@ public final class RequestChecks {
     private RequestChecks() {}
 
     public static Request parse(byte[] bytes) {
-        FlatCheckout record = RecordLayout.isRecord(bytes) ? FlatCheckout.read(bytes) : null;
+        FlatCheckout record = RecordLayout.isRecord(bytes) ? RecordLayout.read(bytes) : null;
         Request request = record == null ? Fields.parse(Request.parser(), bytes) : record.toRequest();
         checkAmount(request.getOpeningCredit());
         checkTime(request.getAfterMs());

@@ -41,7 +41,8 @@ public final class RequestHeads {
     /** 0 if it is out of range, which makes the request invalid. */
     public static long afterMs(byte[] request) {
         if (RecordLayout.isRecord(request)) {
-            return RecordLayout.isWhole(request) ? RecordLayout.afterMs(request) : 0;
+            FlatCheckout record = RecordLayout.read(request);
+            return record == null ? 0 : record.afterMs();
         }
         FieldReader field = new FieldReader(Span.of(request));
         return finds(field, Request.AFTER_MS_FIELD_NUMBER * TAG + NUMBER) && RequestChecks.isTime(field.integer())

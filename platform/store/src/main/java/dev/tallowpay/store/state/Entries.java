@@ -24,16 +24,12 @@ public final class Entries {
     private static final Duration ROOM_LIMIT = Duration.ofSeconds(30);
     private static final Duration ROOM_POLL = Duration.ofMillis(20);
 
-    /** As in a {@link LogEntry}. */
-    private record Opened(List<byte[]> commands, List<@Nullable FlatCheckout> checkouts) {}
-
     private Entries() {}
 
     /** {@code batch} is the entry's opened payload. Answers only the commands that were in time. */
     public static List<byte[]> apply(StateMachine state, long index, Entry entry, Batch batch, boolean answer) {
-        Opened opened = open(batch);
-        List<byte[]> commands = opened.commands();
-        List<@Nullable FlatCheckout> checkouts = opened.checkouts();
+        UnpackedCommands commands = open(batch);
+        List<@Nullable FlatCheckout> checkouts = commands.checkouts();
         // What reads as a flat checkout has only fields that every format has.
         List<byte[]> unread = new ArrayList<>();
         for (int i = 0; i < commands.size(); i++) {
@@ -79,47 +75,48 @@ public final class Entries {
 
     /** The group's time at this entry, if it was {@code earlierMs} at the one before. */
     public static long timeAfter(long earlierMs, Batch batch) {
-        return LogEntry.timeAfter(earlierMs, batch.getTimeMs(), commandsInTime(batch));
+        UnpackedCommands commands = open(batch);
+        return LogEntry.timeAfter(earlierMs, batch.getTimeMs(), commands, commands.checkouts());
     }
 
     public static List<byte[]> commandsInTime(Batch batch) {
-        return open(batch).commands();
+        return open(batch);
     }
 
     /** Those that were in time. */
-    private static Opened open(Batch batch) {
+    private static UnpackedCommands open(Batch batch) {
         if (!batch.getPacked().isEmpty()) {
             return unpack(batch);
         }
-        List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
+        UnpackedCommands commands = new UnpackedCommands(batch.getCommandsCount());
         RecordRun run = new RecordRun();
+        FieldWriter scratch = new FieldWriter();
         // The entry that raises the format has a command without a deadline, which is not for this build.
         for (int i = 0; i < batch.getDeadlineMicrosCount(); i++) {
             byte[] command = run.restore(batch.getCommands(i));
             if (Fence.inTime(batch, i)) {
-                commands.add(command);
+                commands.append(command, FlatCheckout.of(command, scratch));
             }
         }
-        return new Opened(commands, LogEntry.checkoutsAmong(commands));
+        return commands;
     }
 
-    private static Opened unpack(Batch batch) {
+    private static UnpackedCommands unpack(Batch batch) {
         // A later format may pack otherwise. Applying says so.
         List<@Nullable FlatCheckout> all = Integer.compareUnsigned(batch.getFormat(), KnownCommands.NEWEST_FORMAT) > 0
                 ? List.of()
                 : PackedCheckouts.read(batch.getPacked());
-        Opened opened = new Opened(new ArrayList<>(all.size()), new ArrayList<>(all.size()));
+        UnpackedCommands commands = new UnpackedCommands(all.size());
         Iterator<ByteString> others = batch.getCommandsList().iterator();
         FieldWriter scratch = new FieldWriter();
         boolean allInTime = batch.getLate().isEmpty();
         for (int i = 0; i < all.size(); i++) {
             FlatCheckout checkout = all.get(i);
-            byte[] command = checkout == null ? others.next().toByteArray() : checkout.record();
+            byte[] other = checkout == null ? others.next().toByteArray() : null;
             if (allInTime || Fence.inTime(batch, i)) {
-                opened.commands().add(command);
-                opened.checkouts().add(checkout == null ? FlatCheckout.of(command, scratch) : checkout);
+                commands.append(other, other == null ? checkout : FlatCheckout.of(other, scratch));
             }
         }
-        return opened;
+        return commands;
     }
 }

@@ -11,13 +11,16 @@ import java.util.List;
 /** Puts {@linkplain Prepared.Ready ready} commands into one entry after another, as {@link Entries} reads them. For one thread. */
 public final class EntryWriter {
     private final PackedCheckouts packer = new PackedCheckouts();
-    private final List<byte[]> all = new ArrayList<>();
+    private final List<Prepared.Ready> all = new ArrayList<>();
     private final List<byte[]> unpacked = new ArrayList<>();
 
-    public void add(byte[] command) {
-        all.add(command);
-        if (!packer.add(command)) {
-            unpacked.add(command);
+    public void add(Prepared.Ready ready) {
+        all.add(ready);
+        if (ready instanceof Prepared.Flat flat) {
+            packer.add(flat.checkout());
+        } else {
+            packer.addOther();
+            unpacked.add(ready.command());
         }
     }
 
@@ -28,7 +31,7 @@ public final class EntryWriter {
             fence.putPacked(packer.packed());
         } else {
             RecordRun run = new RecordRun();
-            all.forEach(command -> fence.put(run.shorten(command)));
+            all.forEach(ready -> fence.put(run.shorten(ready.command())));
         }
         clear();
     }

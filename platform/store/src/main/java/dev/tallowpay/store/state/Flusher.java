@@ -96,11 +96,7 @@ final class Flusher implements AutoCloseable {
 
     /** Call it after each entry, in place of {@link #poll}. */
     void applied(LogEntry entry, long tookNanos) {
-        long bytes = 0;
-        for (byte[] command : entry.commands()) {
-            bytes += command.length;
-        }
-        schedule.applied(bytes, tookNanos);
+        schedule.applied(entry.commandBytes(), tookNanos);
         poll();
     }
 

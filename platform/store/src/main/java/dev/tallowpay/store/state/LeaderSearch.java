@@ -103,12 +103,12 @@ final class LeaderSearch {
             return new Prepared.Cold(fetches);
         }
         if (search.format() >= Math.max(KnownCommands.RECORD_FORMAT, checkout.format()) && recalled.length() == 0) {
-            return new Prepared.Ready(checkout.record(), true);
+            return new Prepared.Flat(checkout);
         }
         byte[] logged = search.logged(command, recalled)
                 .span(Request.SERIAL_FIELD_NUMBER, Span.of(checkout.serial()))
                 .finish();
-        return new Prepared.Ready(logged, !recalls && checkout.format() <= record.getFormat());
+        return new Prepared.Searched(logged, !recalls && checkout.format() <= record.getFormat());
     }
 
     private Prepared prepare(Search search, byte[] command, boolean looksForRows) {
@@ -142,7 +142,7 @@ final class LeaderSearch {
         byte[] logged = search.logged(command, recalled)
                 .integer(Request.RESERVATION_ROOM_BYTES_FIELD_NUMBER, roomBytes)
                 .finish();
-        return new Prepared.Ready(logged, false);
+        return new Prepared.Searched(logged, false);
     }
 
     private static Prepared cold(List<Fetch> rows, NotInMemory history) {
@@ -154,7 +154,7 @@ final class LeaderSearch {
         for (int i = 0; i < parcels.length; i++) {
             logged.getCommandBuilder().getDeliverBuilder().setParcels(i, parcels[i].packed());
         }
-        return new Prepared.Ready(logged.build().toByteArray(), false);
+        return new Prepared.Searched(logged.build().toByteArray(), false);
     }
 
     /**

@@ -43,7 +43,12 @@ public record LogEntry(
 
     /** The group's time at this entry. */
     public long timeAfter(long earlierMillis) {
-        long time = timeAfter(earlierMillis, clockMillis, List.of());
+        return timeAfter(earlierMillis, clockMillis, commands, checkouts);
+    }
+
+    static long timeAfter(
+            long earlierMillis, long clockMillis, List<byte[]> commands, List<@Nullable FlatCheckout> checkouts) {
+        long time = RequestChecks.isTime(clockMillis) ? Math.max(earlierMillis, clockMillis) : earlierMillis;
         for (int i = 0; i < commands.size(); i++) {
             FlatCheckout checkout = checkouts.get(i);
             time = Math.max(time, checkout == null ? RequestHeads.afterMs(commands.get(i)) : checkout.afterMs());
@@ -51,11 +56,13 @@ public record LogEntry(
         return time;
     }
 
-    public static long timeAfter(long earlierMillis, long clockMillis, List<byte[]> commands) {
-        long time = RequestChecks.isTime(clockMillis) ? Math.max(earlierMillis, clockMillis) : earlierMillis;
-        for (byte[] command : commands) {
-            time = Math.max(time, RequestHeads.afterMs(command));
+    /** With each checkout as a record, however it was logged. */
+    long commandBytes() {
+        long bytes = 0;
+        for (int i = 0; i < commands.size(); i++) {
+            FlatCheckout checkout = checkouts.get(i);
+            bytes += checkout == null ? commands.get(i).length : checkout.recordBytes();
         }
-        return time;
+        return bytes;
     }
 }

@@ -47,7 +47,7 @@ class PackedEntriesTest {
                     inTime.add(command);
                 }
             }
-            commands.forEach(writer::add);
+            commands.forEach(command -> writer.add(Payloads.ready(command)));
             writer.writeTo(fence, KnownCommands.PACKED_LOG_FORMAT);
 
             assertThat(Entries.commandsInTime(Fence.open(fence.seal(() -> STAMP_NANOS))))
@@ -89,7 +89,7 @@ class PackedEntriesTest {
     private Batch entryOf(int format, List<byte[]> commands) {
         Fence fence = newFence();
         commands.forEach(_ -> fence.expect(Long.MAX_VALUE));
-        commands.forEach(writer::add);
+        commands.forEach(command -> writer.add(Payloads.ready(command)));
         writer.writeTo(fence, format);
         return Fence.open(fence.seal(() -> STAMP_NANOS));
     }

@@ -137,8 +137,8 @@ public final class GroupsBenchmark {
                 .setFormat(state.format())
                 .setLogTimeMicros(1_000 * millis)
                 .setTimeMs(START_MILLIS + millis);
-        List<byte[]> commands = count("search", () -> search(state, asked));
-        ByteString payload = count("packing", () -> Payloads.of(batch, commands));
+        List<Prepared.Ready> commands = count("search", () -> search(state, asked));
+        ByteString payload = count("packing", () -> Payloads.ofReady(batch, commands));
         spent.merge("logged bytes", (double) payload.size(), Double::sum);
         Entry entry = Entry.newBuilder().setTerm(1).setPayload(payload).build();
         List<byte[]> answers = count(
@@ -154,15 +154,15 @@ public final class GroupsBenchmark {
         return answers;
     }
 
-    private static List<byte[]> search(StateMachine state, List<byte[]> commands) {
-        List<byte[]> logged = new ArrayList<>(commands.size());
+    private static List<Prepared.Ready> search(StateMachine state, List<byte[]> commands) {
+        List<Prepared.Ready> logged = new ArrayList<>(commands.size());
         for (int from = 0; from < commands.size(); from += SEARCHED_TOGETHER) {
             for (Prepared prepared :
                     state.prepare(commands.subList(from, Math.min(commands.size(), from + SEARCHED_TOGETHER)), true)) {
                 logged.add(
                         prepared instanceof Prepared.Ready ready
-                                ? ready.command()
-                                : await(state, commands.get(logged.size())));
+                                ? ready
+                                : Payloads.ready(await(state, commands.get(logged.size()))));
             }
         }
         return logged;

@@ -1,8 +1,8 @@
 package dev.tallowpay.harness.history;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
@@ -18,14 +18,20 @@ final class BackgroundOutput extends OutputStream {
     /** About half a minute of one busy loop's history. Beyond it the loop waits, and the run shows the lag. */
     private static final int MAX_QUEUED_BYTES = 64 << 20;
 
-    private final OutputStream file;
+    /** Left to itself, Linux gathers gigabytes and then writes them at once, ahead of the stores' syncs. */
+    private static final int SYNC_EVERY_BYTES = 2 << 20;
+
+    private final FileOutputStream file;
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("history").daemon().factory());
     private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
     private volatile @Nullable IOException failure;
 
+    /** For the writer's thread. */
+    private int unsyncedBytes;
+
     BackgroundOutput(Path path) throws IOException {
-        file = Files.newOutputStream(path);
+        file = new FileOutputStream(path.toFile());
     }
 
     @Override
@@ -40,6 +46,11 @@ final class BackgroundOutput extends OutputStream {
         writer.execute(() -> {
             try {
                 file.write(copy);
+                unsyncedBytes += length;
+                if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+                    unsyncedBytes = 0;
+                    file.getFD().sync();
+                }
             } catch (IOException e) {
                 failure = e;
             }

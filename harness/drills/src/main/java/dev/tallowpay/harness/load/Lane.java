@@ -81,7 +81,7 @@ final class Lane {
         history = new HistoryWriter(world.settings().part(), index);
         asks = new Asks(world.catalog(), new CartMerchants(world.catalog(), world.workload()), world.part());
         random = seeded(-1);
-        wording = new Wording(asks, world.target().tokenKey());
+        wording = new Wording(asks, new Tokens(world.target().tokenKey(), world.devices(), turns()));
         bodies = new Bodies(asks);
         switchboard = new Switchboard(loop, inbox, world.target().gateways());
         nextRequestId = Names.firstRequestId(world.part(), index);

@@ -13,9 +13,9 @@ final class Wording {
     private final Tokens tokens;
     private final Asks asks;
 
-    Wording(Asks asks, byte[] tokenKey) {
+    Wording(Asks asks, Tokens tokens) {
         this.asks = asks;
-        tokens = new Tokens(tokenKey);
+        this.tokens = tokens;
     }
 
     /** The result is valid until the next call. An altered body is a different request under the same key, or the same offer under another. */

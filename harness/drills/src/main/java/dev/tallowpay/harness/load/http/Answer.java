@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load.http;
 
 import io.netty.util.AsciiString;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +61,11 @@ public record Answer(
             return new Answer(status, outcome, retryAfterS, retryAfterMs, ticket, replayed, nowMs, body);
         }
 
-        /** Spares most names the hashing that {@code equals} begins with. */
+        /** Without the hashing that {@code equals} begins with. */
         private static boolean is(AsciiString name, AsciiString known) {
-            return name.length() == known.length() && name.equals(known);
+            int from = name.arrayOffset();
+            return name.length() == known.length()
+                    && Arrays.equals(name.array(), from, from + name.length(), known.array(), 0, known.length());
         }
     }
 

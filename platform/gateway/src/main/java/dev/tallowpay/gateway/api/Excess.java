@@ -27,6 +27,11 @@ final class Excess {
     private static final double FASTEST_RISE = 1.3;
     private static final double LEAST_SHARE = 0.02;
 
+    /** So many refusals on end, with no answer between them, show that no shard has room. */
+    private static final int SHUT_FROM = 2 * Stages.BATCH;
+
+    private static final double SHARE_WHILE_SHUT = 1.0 / 16;
+
     /** Fewer verdicts in a window say little, and cost nothing to read. */
     private static final int LEAST_VERDICTS = 64;
 
@@ -47,6 +52,7 @@ final class Excess {
 
     private double share = 1;
     private double credit;
+    private int inVainOnEnd;
     private long fullUntil;
     private double usualVerdicts;
 
@@ -62,18 +68,28 @@ final class Excess {
     /** Whether the next request that could be refused unread is. If not, tell {@link #reads} of it. */
     boolean sheds() {
         advance();
-        if (share == 1 || credit >= 1) {
+        if (shareNow() == 1 || credit >= 1) {
             return false;
         }
-        credit += share;
+        credit += shareNow();
         asked++;
         return true;
     }
 
     void reads() {
         advance();
-        credit = Math.max(0, credit + share - 1);
+        credit = Math.max(0, credit + shareNow() - 1);
         asked++;
+    }
+
+    /** In a hiccup nothing is of use until the next answer comes, which is too soon for a window to show. */
+    private double shareNow() {
+        return inVainOnEnd < SHUT_FROM ? share : Math.min(share, SHARE_WHILE_SHUT);
+    }
+
+    /** Hears that a request has found room. */
+    void passed() {
+        inVainOnEnd = 0;
     }
 
     /** Counts a request that is always read, and takes room from the others. */
@@ -90,13 +106,17 @@ final class Excess {
                 && verdict.reply() instanceof Reply.Refused(Cause cause)
                 && cause == Cause.OVERLOADED) {
             inVain[place]++;
+            inVainOnEnd++;
             fullUntil = clock.nanos() + FULL_NANOS;
+        } else {
+            inVainOnEnd = 0;
         }
     }
 
     /** Whether a late caller would find room if it came back. */
     boolean hasRoomForReturn() {
-        return clock.nanos() - fullUntil >= 0
+        return share == 1
+                && clock.nanos() - fullUntil >= 0
                 && returning < RETURNING_WINDOWS * Math.max(LEAST_VERDICTS, usualVerdicts);
     }
 
@@ -121,9 +141,10 @@ final class Excess {
             all += verdicts[place];
             ofUse = verdicts[place] == 0 ? ofUse : Math.max(ofUse, 1 - (double) inVain[place] / verdicts[place]);
         }
-        double change = all < LEAST_VERDICTS || ofUse == 1 || windows > LULL_WINDOWS
-                ? Math.pow(FASTEST_RISE, windows)
-                : Math.max(FASTEST_FALL, MARGIN * ofUse);
+        boolean unknown = all < LEAST_VERDICTS || windows > LULL_WINDOWS;
+        double change =
+                unknown || ofUse == 1 ? Math.pow(FASTEST_RISE, windows) : Math.max(FASTEST_FALL, MARGIN * ofUse);
+        inVainOnEnd = unknown ? 0 : inVainOnEnd;
         // Those who are always read must not gain much by it.
         double least = Math.max(LEAST_SHARE, 2.0 * exempt / Math.max(1, asked + exempt));
         share = Math.min(1, Math.max(least, share * change));

@@ -154,9 +154,11 @@ final class Reading implements Consumer<Check>, Runnable {
         if (route == Route.READ_ORDER && Party.of(opened.subject()) == Party.OPERATOR) {
             parts.features().require(Features.MARKETPLACE, "an operator's read of an order");
         }
-        return parts.edge().turnAway(opened.head(), exchange)
-                ? null
-                : parts.attempts().read(opened, requireNonNull(exchange.requestId));
+        if (parts.edge().turnAway(opened.head(), exchange)) {
+            return null;
+        }
+        parts.excessOf(route.flow).passed();
+        return parts.attempts().read(opened, requireNonNull(exchange.requestId));
     }
 
     private void submit(AttemptReader.Opened opened, Attempt attempt) throws BadRequest {

@@ -51,6 +51,9 @@ class ExcessTest {
         read++;
         room[shard] -= fits ? 1 : 0;
         served[shard] += fits ? 1 : 0;
+        if (fits) {
+            excess.passed();
+        }
         excess.ended(shard, fits ? SERVED : refusal);
         return fits;
     }
@@ -72,6 +75,18 @@ class ExcessTest {
         play(1);
 
         assertThat(read).isEqualTo(ASKED);
+    }
+
+    @Test
+    void littleIsReadInAHiccupAndAllThereIsRoomForAfterIt() {
+        play(2);
+        Arrays.fill(perSecond, 0);
+        play(0.1);
+        assertThat(read).isLessThan(700);
+
+        Arrays.fill(perSecond, 7_000);
+        play(0.2);
+        assertThat(Arrays.stream(served).sum()).isGreaterThan(3_800);
     }
 
     @Test

@@ -57,6 +57,27 @@ public record Notices(
 
     @Override
     public void take(FlatNotice notice) {
+        FlatEntry sale = notice.entry();
+        Owner to = notice.to();
+        if (sale != null
+                && sale.isSimpleSale()
+                && notice.revokedBeforeS() == 0
+                && to.role() == Party.MERCHANT_FIELD_NUMBER
+                && writesInPlace()) {
+            postings.seek(to);
+            postings.postSale(to, sale);
+            owe(to, sale.terms().operator(), sale.feeChange());
+        } else {
+            takeAny(notice);
+        }
+    }
+
+    /** Earlier formats sum up each entry's bytes as it is added. */
+    private boolean writesInPlace() {
+        return step.format() >= KnownCommands.RECORD_FORMAT;
+    }
+
+    private void takeAny(FlatNotice notice) {
         byte[] owner = notice.owner();
         FlatEntry entry = notice.entry();
         if (notice.revokedBeforeS() != 0) {
@@ -155,6 +176,27 @@ public record Notices(
 
     /** The same, just after {@link Postings#seek}. */
     void transferFromCurrent(Owner from, Movement movement) {
+        if (movement.isSimpleSale() && writesInPlace()) {
+            sell(from, requireNonNull(movement.to()), movement);
+        } else {
+            transferAny(from, movement);
+        }
+    }
+
+    /** It does what {@link #transferAny} would, with no entry as an object, and fewer copies. */
+    private void sell(Owner shopper, Owner merchant, Movement sale) {
+        postings.postPurchase(shopper, sale);
+        int destination = holdings.shardOf(merchant.key());
+        if (destination == holdings.number()) {
+            postings.seek(merchant);
+            postings.postSale(merchant, sale, shopper);
+            owe(merchant, sale.terms().operator(), sale.terms().fee());
+        } else {
+            outbox.add(destination, sale, shopper);
+        }
+    }
+
+    private void transferAny(Owner from, Movement movement) {
         postings.post(from, movement.ownEntry(out, step.timeMs()), movement.keySerial());
         Movement told = step.format() >= KnownCommands.LOSS_FORMAT ? movement.withKeyInItsStatus() : movement;
         Owner to = movement.to();

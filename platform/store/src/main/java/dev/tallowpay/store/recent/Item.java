@@ -25,8 +25,8 @@ record Item(byte[] page, int at) {
     /** In place of a serial. */
     static final byte[] NO_KEY = new byte[Names.SERIAL_BYTES];
 
-    static int sizeOf(byte[] owner, Span message) {
-        return OWNER_AT + owner.length + message.length();
+    static int sizeOf(byte[] owner, int messageBytes) {
+        return OWNER_AT + owner.length + messageBytes;
     }
 
     static int sizeAt(ByteBuffer items, int at) {
@@ -48,13 +48,17 @@ record Item(byte[] page, int at) {
         return Span.of(owner);
     }
 
-    static void write(byte[] page, int at, byte[] owner, long sequence, byte[] keySerial, Span message) {
-        LONG.set(page, at, (long) message.length() << Integer.SIZE | owner.length);
+    /** Returns where the message goes. Its length must then be {@linkplain #writeLengths written}. */
+    static int writeHead(byte[] page, int at, byte[] owner, long sequence, byte[] keySerial) {
         LONG.set(page, at + SEQUENCE_AT, sequence);
         LONG.set(page, at + SERIAL_AT, (long) LONG.get(keySerial, 0));
         INT.set(page, at + SERIAL_AT + Long.BYTES, (int) INT.get(keySerial, Long.BYTES));
         System.arraycopy(owner, 0, page, at + OWNER_AT, owner.length);
-        message.copyTo(page, at + OWNER_AT + owner.length);
+        return at + OWNER_AT + owner.length;
+    }
+
+    static void writeLengths(byte[] page, int at, byte[] owner, int messageBytes) {
+        LONG.set(page, at, (long) messageBytes << Integer.SIZE | owner.length);
     }
 
     /** 0 for a settled key. */

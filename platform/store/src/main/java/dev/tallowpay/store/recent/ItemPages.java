@@ -44,13 +44,27 @@ final class ItemPages {
         this.memory = memory;
     }
 
-    /** Returns its address. */
-    int add(byte[] owner, long sequence, byte[] keySerial, Span message) {
-        int bytes = Item.sizeOf(owner, message);
+    /**
+     * Begins an item, and returns where in {@link #staged} its message goes.
+     *
+     * @param mostBytes of the message. It must be exact for an item that may be longer than a page
+     */
+    int begin(byte[] owner, long sequence, byte[] keySerial, int mostBytes) {
+        int bytes = Item.sizeOf(owner, mostBytes);
         if (bytes > room || bytes > staged.length - stagedBytes) {
             makeRoomFor(bytes);
         }
-        Item.write(staged, stagedBytes, owner, sequence, keySerial, message);
+        return Item.writeHead(staged, stagedBytes, owner, sequence, keySerial);
+    }
+
+    byte[] staged() {
+        return staged;
+    }
+
+    /** Returns the address of the item that was begun. */
+    int finish(byte[] owner, int messageBytes) {
+        int bytes = Item.sizeOf(owner, messageBytes);
+        Item.writeLengths(staged, stagedBytes, owner, messageBytes);
         stagedBytes += bytes;
         room -= bytes;
         nextAddress += bytes;

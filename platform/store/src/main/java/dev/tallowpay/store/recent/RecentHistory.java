@@ -12,6 +12,8 @@ import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.history.History;
 import dev.tallowpay.store.moves.Unloading;
 import dev.tallowpay.store.requests.FlatEntry;
+import dev.tallowpay.store.requests.Movement;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.table.StorageKeys;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -88,17 +90,37 @@ public final class RecentHistory implements Unloading.Sealing {
         open().addEntry(owner, sequence, requireNonNullElse(keySerial, Item.NO_KEY), entry);
     }
 
+    /** The shopper's entry of a {@linkplain Movement#isSimpleSale simple sale}. Like the next two, only from format 7. */
+    public void addPurchase(byte[] shopper, long sequence, Movement sale) {
+        open().addPurchase(shopper, sequence, sale, noteTime());
+    }
+
+    /** The merchant's, on the shopper's shard. */
+    public void addSale(byte[] merchant, long sequence, Movement sale, Owner shopper) {
+        open().addSale(merchant, sequence, sale, shopper, noteTime());
+    }
+
+    /** The merchant's, as it was sent. */
+    public void addSale(byte[] merchant, long sequence, FlatEntry sale) {
+        open().addSale(merchant, sequence, sale, noteTime());
+    }
+
     public void addKey(byte[] owner, byte[] serial, SettledKey settled) {
         Span bytes = Span.of(settled.toByteArray());
         note(owner, 0, bytes);
         open().addKey(owner, serial, bytes);
     }
 
-    private void note(byte[] owner, long sequence, Span message) {
+    private long noteTime() {
         lastAddedMs = group.getTimeMs();
         if (open().messageBytes() == 0) {
-            group.setOpenSinceMs(group.getTimeMs());
+            group.setOpenSinceMs(lastAddedMs);
         }
+        return lastAddedMs;
+    }
+
+    private void note(byte[] owner, long sequence, Span message) {
+        noteTime();
         if (group.getFormat() < KnownCommands.RECORD_FORMAT) {
             checksum.reset();
             checksum.update(owner);

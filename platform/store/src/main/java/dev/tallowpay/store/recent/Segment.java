@@ -1,9 +1,14 @@
 package dev.tallowpay.store.recent;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.history.segment.SlotItems;
 import dev.tallowpay.store.requests.FlatEntry;
+import dev.tallowpay.store.requests.Movement;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.table.StorageKeys;
 import java.lang.foreign.Arena;
@@ -78,8 +83,39 @@ final class Segment {
         if (isRefundWithStatus(entry)) {
             addRefund(owner, shopper, entry, address);
         } else {
-            index.add(hasher.of(hashOf(ofOwner, By.SERIAL, entry.serial()), shopper), address);
+            index.add(hashOfSerial(ofOwner, entry.serial(), shopper), address);
         }
+    }
+
+    /** As {@link #addEntry} would add the shopper's entry of a {@linkplain Movement#isSimpleSale simple sale}. */
+    void addPurchase(byte[] shopper, long sequence, Movement sale, long timeMs) {
+        byte[] serial = requireNonNull(sale.keySerial());
+        int from = pages.begin(shopper, sequence, serial, sale.mostEntryBytes());
+        int address = finish(shopper, sale.putOwnEntry(pages.staged(), from, timeMs) - from);
+        long ofOwner = hashOf(shopper);
+        keys.addNow(hashOfKey(ofOwner, serial), address);
+        index.add(hashOf(ofOwner, sequence), address);
+    }
+
+    /** Likewise the merchant's. */
+    void addSale(byte[] merchant, long sequence, Movement sale, Owner shopper, long timeMs) {
+        int from = pages.begin(merchant, sequence, Item.NO_KEY, sale.mostEntryBytes());
+        int until = sale.putMerchantsEntry(pages.staged(), from, timeMs, shopper);
+        finishSale(merchant, sequence, until - from, sale.serial(), Parties.idOf(shopper.key()));
+    }
+
+    /** Likewise one that has come from another shard. */
+    void addSale(byte[] merchant, long sequence, FlatEntry sale, long timeMs) {
+        int from = pages.begin(merchant, sequence, Item.NO_KEY, sale.bytes().length() + Puts.HEAD_BYTES);
+        int until = sale.putPostedAt(pages.staged(), from, timeMs);
+        finishSale(merchant, sequence, until - from, sale.serial(), sale.counterparty());
+    }
+
+    private void finishSale(byte[] merchant, long sequence, int bytes, Span serial, Span shopper) {
+        int address = finish(merchant, bytes);
+        long ofOwner = hashOf(merchant);
+        index.add(hashOf(ofOwner, sequence), address);
+        index.add(hashOfSerial(ofOwner, serial, shopper), address);
     }
 
     private void addRefund(byte[] owner, Span shopper, FlatEntry refund, int address) {
@@ -151,7 +187,7 @@ final class Segment {
         };
         long ofOwner = hashOf(owner);
         keys.find(hashOf(ofOwner, By.KEY, serial), visit);
-        index.find(hasher.of(hashOf(ofOwner, By.SERIAL, serial), shopper), visit);
+        index.find(hashOfSerial(ofOwner, serial, shopper), visit);
         index.find(hashOfRefunds(ofOwner, serial, shopper), visit);
     }
 
@@ -164,6 +200,10 @@ final class Segment {
             }
             return false;
         });
+    }
+
+    private long hashOfSerial(long ofOwner, Span serial, Span shopper) {
+        return hasher.of(hashOf(ofOwner, By.SERIAL, serial), shopper);
     }
 
     private long hashOfRefunds(long ofOwner, Span serial, Span shopper) {
@@ -185,13 +225,19 @@ final class Segment {
     }
 
     private int append(byte[] owner, long ofOwner, long sequence, byte[] keySerial, Span message) {
-        int address = pages.add(owner, sequence, keySerial, message);
-        messageBytes += message.length();
-        itemBytes += Item.sizeOf(owner, message);
-        order.add(StorageKeys.slot(owner), address);
+        int from = pages.begin(owner, sequence, keySerial, message.length());
+        int address = finish(owner, message.copyTo(pages.staged(), from) - from);
         if (!Arrays.equals(keySerial, Item.NO_KEY)) {
             keys.addNow(hashOfKey(ofOwner, keySerial), address);
         }
+        return address;
+    }
+
+    private int finish(byte[] owner, int bytes) {
+        int address = pages.finish(owner, bytes);
+        messageBytes += bytes;
+        itemBytes += Item.sizeOf(owner, bytes);
+        order.add(StorageKeys.slot(owner), address);
         return address;
     }
 

@@ -26,6 +26,9 @@ public record FlatEntry(
         long feeChange,
         FlatTerms terms,
         int tailBytes) {
+    /** Room for an entry is taken before its length is known, so it must be a small part of a segment's page. */
+    private static final int MOST_SIMPLE_BYTES = 32 * 1024;
+
     public static FlatEntry of(Entry entry) {
         return parse(Span.of(entry.toByteArray()), true);
     }
@@ -40,15 +43,30 @@ public record FlatEntry(
         return kind == Entry.Kind.ORDER_VALUE && (heldChange | holdS | reservation | version | tailBytes) == 0;
     }
 
+    /** See {@link Movement#isSimpleSale}. */
+    public boolean isSimpleSale() {
+        return isSimpleSale(kind, heldChange | holdS | reservation | version, terms, bytes.length());
+    }
+
+    static boolean isSimpleSale(int kind, long anyOtherNumber, FlatTerms terms, int bytes) {
+        return kind == Entry.Kind.ORDER_VALUE && anyOtherNumber == 0 && !terms.card() && bytes <= MOST_SIMPLE_BYTES;
+    }
+
+    /** The bytes of {@link #postedAt}, in the way of {@link Puts}. */
+    public int putPostedAt(byte[] out, int from, long nowMs) {
+        int head = bytes.length() - tailBytes;
+        System.arraycopy(bytes.array(), bytes.offset(), out, from, head);
+        int at = Puts.signed(out, from + head, Entry.TRANSIT_MS_FIELD_NUMBER, nowMs - timeMs);
+        return tailBytes == 0 ? at : bytes.skip(head).copyTo(out, at);
+    }
+
     /** The same entry, as its receiver posts it at that time. It is good until the scratch is used again. */
     public FlatEntry postedAt(long nowMs, Scratch out) {
         if (nowMs == timeMs) {
             return this;
         }
-        int head = bytes.length() - tailBytes;
         byte[] into = out.with(bytes.length());
-        int at = Puts.signed(into, bytes.first(head).copyTo(into, 0), Entry.TRANSIT_MS_FIELD_NUMBER, nowMs - timeMs);
-        Span posted = new Span(into, 0, tailBytes == 0 ? at : bytes.skip(head).copyTo(into, at));
+        Span posted = new Span(into, 0, putPostedAt(into, 0, nowMs));
         return new FlatEntry(
                 posted,
                 kind,

@@ -1,9 +1,12 @@
 package dev.tallowpay.store.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.rpc.wire.Puts;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Notice;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Notice}, with its entry left as it came. */
@@ -64,5 +67,22 @@ public record FlatNotice(Owner to, long epoch, @Nullable FlatEntry entry, long r
         at = Puts.number(into, at, Notice.SENT_MS_FIELD_NUMBER, entry == null ? step.timeMs() : 0);
         at = Puts.number(into, at, Notice.REVOKED_BEFORE_S_FIELD_NUMBER, revokedBeforeS);
         return new Span(into, 0, at);
+    }
+
+    /** The same for the merchant's side of a {@linkplain Movement#isSimpleSale simple sale}. */
+    public static Span write(Movement sale, Owner shopper, Scratch out, long streamsEpoch, Step step) {
+        byte[] into = out.with(StoreLimits.OWNER_BYTES + sale.mostEntryBytes());
+        int at = requireNonNull(sale.to()).put(into, 0, Notice.TO_FIELD_NUMBER);
+        at = Puts.fixed(into, at, Notice.EPOCH_FIELD_NUMBER, streamsEpoch);
+        // The entry's length usually takes one byte.
+        int from = at + Puts.headBytes(0);
+        int length = sale.putMerchantsEntry(into, from, step.timeMs(), shopper) - from;
+        if (Puts.headBytes(length) > Puts.headBytes(0)) {
+            byte[] entry = Arrays.copyOfRange(into, from, from + length);
+            at = Puts.span(into, at, Notice.ENTRY_FIELD_NUMBER, Span.of(entry));
+        } else {
+            at = Puts.begin(into, at, Notice.ENTRY_FIELD_NUMBER, length) + length;
+        }
+        return new Span(into, 0, Puts.number(into, at, Notice.LOG_TIME_MS_FIELD_NUMBER, step.logTimeMs()));
     }
 }

@@ -113,20 +113,56 @@ public record Movement(
         return entry(out, timeMs, to, amount(), 0, 0, Span.EMPTY);
     }
 
+    /** Whether its entries are all that comes of it, but for a fee. They can then be written where they will lie. */
+    public boolean isSimpleSale() {
+        return FlatEntry.isSimpleSale(kind, heldChange | holdS | reservation | version, terms, mostEntryBytes())
+                && funder == null
+                && keySerial != null
+                && serial.hasBytesOf(Span.of(keySerial));
+    }
+
+    /** An entry takes no more room while it is written. */
+    public int mostEntryBytes() {
+        return Scratch.HEADS_BYTES
+                + StoreLimits.OWNER_BYTES
+                + details.length()
+                + key.length()
+                + terms.bytes().length();
+    }
+
+    /** The bytes of {@link #ownEntry}, in the way of {@link Puts}. */
+    public int putOwnEntry(byte[] out, int at, long timeMs) {
+        return putTail(out, putHead(out, at, timeMs, to, change, heldChange, key), feeChange);
+    }
+
+    /** Likewise those of a simple sale's {@link #othersEntry}. */
+    public int putMerchantsEntry(byte[] out, int at, long timeMs, Owner shopper) {
+        return putTail(out, putHead(out, at, timeMs, shopper, amount() - terms.fee(), 0, Span.EMPTY), terms.fee());
+    }
+
+    private int putHead(
+            byte[] out, int from, long timeMs, @Nullable Owner other, long toBalance, long toHeld, Span ownKey) {
+        int at = Puts.number(out, from, Entry.KIND_FIELD_NUMBER, kind);
+        at = Puts.signed(out, at, Entry.TIME_MS_FIELD_NUMBER, timeMs);
+        at = other == null ? at : other.put(out, at, Entry.COUNTERPARTY_FIELD_NUMBER);
+        at = Puts.signed(out, at, Entry.CHANGE_FIELD_NUMBER, toBalance);
+        at = Puts.signed(out, at, Entry.HELD_CHANGE_FIELD_NUMBER, toHeld);
+        return Puts.span(out, details.copyTo(out, at), Entry.KEY_FIELD_NUMBER, ownKey);
+    }
+
+    private int putTail(byte[] out, int at, long toFees) {
+        return Puts.span(
+                out,
+                Puts.signed(out, at, Entry.FEE_CHANGE_FIELD_NUMBER, toFees),
+                Entry.TERMS_FIELD_NUMBER,
+                terms.bytes());
+    }
+
     private FlatEntry entry(
             Scratch out, long timeMs, @Nullable Owner other, long toBalance, long toHeld, long toFees, Span ownKey) {
-        byte[] into = out.with(StoreLimits.OWNER_BYTES
-                + details.length()
-                + ownKey.length()
-                + terms.bytes().length());
-        int at = Puts.number(into, 0, Entry.KIND_FIELD_NUMBER, kind);
-        at = Puts.signed(into, at, Entry.TIME_MS_FIELD_NUMBER, timeMs);
-        at = other == null ? at : other.put(into, at, Entry.COUNTERPARTY_FIELD_NUMBER);
-        at = Puts.signed(into, at, Entry.CHANGE_FIELD_NUMBER, toBalance);
-        at = Puts.signed(into, at, Entry.HELD_CHANGE_FIELD_NUMBER, toHeld);
-        int headBytes = Puts.span(into, details.copyTo(into, at), Entry.KEY_FIELD_NUMBER, ownKey);
-        at = Puts.signed(into, headBytes, Entry.FEE_CHANGE_FIELD_NUMBER, toFees);
-        Span bytes = new Span(into, 0, Puts.span(into, at, Entry.TERMS_FIELD_NUMBER, terms.bytes()));
+        byte[] into = out.with(mostEntryBytes());
+        int headBytes = putHead(into, 0, timeMs, other, toBalance, toHeld, ownKey);
+        Span bytes = new Span(into, 0, putTail(into, headBytes, toFees));
         Span id = other == null ? Span.EMPTY : other.id();
         return new FlatEntry(
                 bytes,

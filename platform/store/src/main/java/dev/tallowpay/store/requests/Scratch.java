@@ -5,7 +5,7 @@ import dev.tallowpay.rpc.wire.Puts;
 /** An array for {@link Puts}, which each message overwrites. For one thread. */
 public final class Scratch {
     /** No message that is written here has more fields of its own. */
-    private static final int HEADS_BYTES = 12 * Puts.HEAD_BYTES;
+    static final int HEADS_BYTES = 12 * Puts.HEAD_BYTES;
 
     private byte[] bytes = new byte[1024];
 

@@ -16,6 +16,8 @@ import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.moves.Holdings;
 import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
+import dev.tallowpay.store.requests.Movement;
+import dev.tallowpay.store.requests.Owner;
 import dev.tallowpay.store.requests.Scratch;
 import dev.tallowpay.store.requests.Step;
 import dev.tallowpay.store.table.Feed;
@@ -76,10 +78,20 @@ public final class Outbox {
     }
 
     public void add(int destination, FlatNotice notice) {
-        probes.sent(destination);
         OutboxStream stream = streams.of(destination);
-        long epoch = links.with(destination).send(stream.lastSequence() + 1, step.epoch(), links.term());
-        stream.add(notice.write(writer, epoch, step));
+        stream.add(notice.write(writer, noteSend(destination, stream), step));
+    }
+
+    /** The merchant's side of a {@linkplain Movement#isSimpleSale simple sale}. */
+    public void add(int destination, Movement sale, Owner shopper) {
+        OutboxStream stream = streams.of(destination);
+        stream.add(FlatNotice.write(sale, shopper, writer, noteSend(destination, stream), step));
+    }
+
+    /** Returns its epoch. */
+    private long noteSend(int destination, OutboxStream stream) {
+        probes.sent(destination);
+        return links.with(destination).send(stream.lastSequence() + 1, step.epoch(), links.term());
     }
 
     void passOn(int destination, FlatNotice notice) {

@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * In a rolling upgrade, replicas of two releases compare digests, and the majority outvotes the rest. So equal answers are
- * not enough: a format's commands must leave the same bytes in every build. The sums are those of commit 309f02a3.
+ * not enough: a format's commands must leave the same bytes in every build. The sums are those of commit 309f02a3,
+ * and from format 7 of 478dc85e.
  */
 class SameAsReleasedTest {
     private static final int STEPS = 2_000;
@@ -31,7 +32,15 @@ class SameAsReleasedTest {
     private final MessageDigest sum = Names.newSha256();
 
     @ParameterizedTest(name = "format {0}, seed {1}")
-    @CsvSource({"5, 1, e334e250db335580", "5, 2, 9d050d2f44636939", "6, 1, e6a792f40dc744fe", "6, 2, 1135a509fea93b0f"})
+    @CsvSource({
+        "5, 1, e334e250db335580",
+        "5, 2, 9d050d2f44636939",
+        "6, 1, e6a792f40dc744fe",
+        "6, 2, 1135a509fea93b0f",
+        "7, 1, 59af3832c92934dd",
+        "8, 1, f28651bab97f9b7d",
+        "8, 2, 3fbb0cd50d7d9642"
+    })
     void answersNoticesAndDigestsAreThoseOfTheRelease(int format, long seed, String released, @TempDir Path dir)
             throws IOException {
         assertThat(run(format, seed, dir)).isEqualTo(released);

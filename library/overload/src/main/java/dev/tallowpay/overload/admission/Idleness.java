@@ -58,6 +58,16 @@ final class Idleness {
         wanted = false;
     }
 
+    /** Whether a server whose last report came then is idle too, and has left out none that was due. */
+    boolean isShared(Report last, long heardAt, long now) {
+        return last.state == State.IDLE && now - heardAt < PERIOD_NANOS + PERIOD_NANOS / 2;
+    }
+
+    /** In place of a tick that would have found the traffic as light as the last did. */
+    void skipTick(long now) {
+        lightAt = now;
+    }
+
     boolean mayOmitReport() {
         return idleTicks > NOTICES;
     }

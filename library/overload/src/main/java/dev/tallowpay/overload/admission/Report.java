@@ -61,6 +61,10 @@ final class Report {
         return total;
     }
 
+    boolean isBlank() {
+        return used == 0;
+    }
+
     /** Whether it has any figure but the rates, which only fade. */
     boolean hasNews() {
         for (int i = 0; i < figures.length; i++) {

@@ -25,6 +25,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
@@ -51,6 +52,7 @@ public final class CoordinatedEdge implements Edge {
     private final RefusalCopy copy;
     private final StaleWorkFilter staleWork;
     private final AdmissionController controller;
+    private final BooleanSupplier skipsAdmission;
     private final ByteBuffer news = ByteBuffer.allocate(MOST_NEWS_BYTES);
     private final InputQueue input = new InputQueue();
     private final EdgeSettings settings;
@@ -85,6 +87,7 @@ public final class CoordinatedEdge implements Edge {
                 new TicketOffice(clock, settings.secret(), settings.epochNanos()),
                 clock,
                 random);
+        this.skipsAdmission = controller::skipTick;
         broadcast.listen(Topic.REPORT, (_, report) -> {
             if (health != null) {
                 health.hear(report);
@@ -111,6 +114,12 @@ public final class CoordinatedEdge implements Edge {
     }
 
     private void tick() {
+        // Idle gateways all report in the same tick, so that each passes the others' reports on in one message.
+        long period = (loop.nanos() + epochNanos) / AdmissionController.IDLE_PERIOD.toNanos();
+        if (period == reportedIn && (health == null ? controller.skipTick() : health.skipTick(skipsAdmission))) {
+            broadcast.flush();
+            return;
+        }
         if (connections != null) {
             controller.limitQueues(settings.queueBytesBeside(connections.getAsInt()));
         }
@@ -121,8 +130,6 @@ public final class CoordinatedEdge implements Edge {
         ByteBuffer remarked = health == null
                 ? ByteBuffer.wrap(report)
                 : health.tick(report, way.metrics().paymentsArrived, way.metrics().paymentsAnswered);
-        // Idle gateways all report in the same tick, so that each passes the others' reports on in one message.
-        long period = (loop.nanos() + epochNanos) / AdmissionController.IDLE_PERIOD.toNanos();
         if (!controller.idle() || period != reportedIn) {
             reportedIn = period;
             broadcast.publish(Topic.REPORT, remarked);

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.api;
 
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -7,16 +8,20 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSna
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times answers. Each loop adds to plain arrays of its own, and a scrape sums them, perhaps a moment late. */
 public final class ApiMetrics {
+    private static final String RESPONSES = "tallowpay_http_responses";
+    private static final String DURATIONS = "tallowpay_http_request_duration_seconds";
     private static final int UNROUTED = Route.ALL.length;
     private static final int STATUSES = 600;
     private static final double[] BOUNDS_SECONDS = {
@@ -49,11 +54,24 @@ public final class ApiMetrics {
         }
     }
 
+    /** One without a name is collected even by a scrape of other metrics, and the loop makes such scrapes. */
+    private record Named(String name, Supplier<MetricSnapshot> figures) implements Collector {
+        @Override
+        public MetricSnapshot collect() {
+            return figures.get();
+        }
+
+        @Override
+        public String getPrometheusName() {
+            return name;
+        }
+    }
+
     private final List<Tally> tallies = new CopyOnWriteArrayList<>();
 
     public ApiMetrics(PrometheusRegistry registry) {
-        registry.register(this::responses);
-        registry.register(this::durations);
+        registry.register(new Named(RESPONSES, this::responses));
+        registry.register(new Named(DURATIONS, this::durations));
     }
 
     Tally newTally() {
@@ -63,9 +81,8 @@ public final class ApiMetrics {
     }
 
     private CounterSnapshot responses() {
-        var snapshot = CounterSnapshot.builder()
-                .name("tallowpay_http_responses")
-                .help("Answers to attempts, by operation and HTTP status.");
+        var snapshot =
+                CounterSnapshot.builder().name(RESPONSES).help("Answers to attempts, by operation and HTTP status.");
         IntStream.rangeClosed(0, UNROUTED)
                 .forEach(route -> IntStream.range(0, STATUSES).forEach(status -> {
                     long count = sum(tally -> tally.responses[route][status]);
@@ -81,7 +98,7 @@ public final class ApiMetrics {
 
     private HistogramSnapshot durations() {
         var snapshot = HistogramSnapshot.builder()
-                .name("tallowpay_http_request_duration_seconds")
+                .name(DURATIONS)
                 .help("Time from reading a request to answering it.")
                 .unit(Unit.SECONDS);
         IntStream.rangeClosed(0, UNROUTED).forEach(route -> {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * A gateway's part in the fleet's verdict on each gateway. It adds its {@link Vitals} to its reports, and has the {@link Jury}
@@ -116,6 +117,19 @@ public final class Health {
             publish();
         }
         return remarked;
+    }
+
+    /**
+     * Passes over a tick if no gateway is under suspicion, and the admission passes over its own.
+     *
+     * @param skipsToo is asked last, and says yes only while the fleet is idle and has had nothing to say
+     */
+    public boolean skipTick(BooleanSupplier skipsToo) {
+        boolean skipped = !drained && jury.allWell() && skipsToo.getAsBoolean();
+        if (skipped) {
+            jury.skipReview(loop.nanos());
+        }
+        return skipped;
     }
 
     public void hear(ByteBuffer report) {

@@ -75,6 +75,7 @@ final class Jury {
     private final List<Case> cases = new ArrayList<>();
     private long reviewedAt;
     private long awakeSince;
+    private boolean allWell;
 
     Jury(int self, long now) {
         this.self = self;
@@ -99,6 +100,16 @@ final class Jury {
         }
     }
 
+    /** Whether the last review found no sign of any ailment, and no verdict stands. */
+    boolean allWell() {
+        return allWell;
+    }
+
+    /** In place of a review, if {@link #allWell}, all are idle, and none has been heard since the last or is overdue. */
+    void skipReview(long now) {
+        reviewedAt = now;
+    }
+
     /** The unfit gateways, by index. */
     Map<Integer, Ailment> review(long now) {
         awakeSince = now - reviewedAt > OWN_PAUSE_NANOS ? now : awakeSince;
@@ -118,6 +129,7 @@ final class Jury {
             observe(each, signOf(each, slowOver, mostAreServed, now), now);
         }
         convict(now);
+        allWell = cases.stream().allMatch(each -> each.sign == null && each.verdict == null);
         Map<Integer, Ailment> unfit = new HashMap<>();
         for (int gateway = 0; gateway < cases.size(); gateway++) {
             Ailment verdict = cases.get(gateway).verdict;

@@ -74,12 +74,15 @@ final class Entrance {
             connections.turnAway(newcomer.channel(), Connections.Drop.CALLER_LEFT);
             return false;
         }
-        // Dated from the pause's start, the last in line would lose twice the pause. Until we send, the kernel's figure
-        // is
-        // the connection's age. That is too low if the kernel was paused as well, so the pause always counts.
-        long ageNanos = Math.max(pauseNanos, TimeUnit.MILLISECONDS.toNanos(tcp.lastDataSent() + KERNEL_TICKS_MILLIS));
-        register(newcomer.channel(), connections.loop().nanos() - ageNanos);
+        // Dated from the pause's start, the last in line would lose twice the pause. The kernel's figure is too
+        // low if the kernel was paused as well, so the pause always counts.
+        register(newcomer.channel(), connections.loop().nanos() - Math.max(pauseNanos, ageNanos(tcp)));
         return true;
+    }
+
+    /** By the kernel, of a connection on which we have sent nothing. */
+    static long ageNanos(EpollTcpInfo tcp) {
+        return TimeUnit.MILLISECONDS.toNanos(tcp.lastDataSent() + KERNEL_TICKS_MILLIS);
     }
 
     private void admitNewest() {

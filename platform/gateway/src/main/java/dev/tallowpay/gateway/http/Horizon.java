@@ -1,7 +1,10 @@
 package dev.tallowpay.gateway.http;
 
 import dev.tallowpay.rpc.Loop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The last moment at which every socket is known to have been looked at. A process cannot tell waiting for
@@ -10,6 +13,9 @@ import java.time.Duration;
 final class Horizon {
     /** An idle loop overstates a request's age by this much at most. */
     private static final Duration LONGEST_LAG = Duration.ofMillis(20);
+
+    /** The same while it has only its port to watch. It is shorter than a {@linkplain Intake#PAUSE_NANOS pause}. */
+    private static final Duration LONGEST_NAP = Duration.ofMillis(150);
 
     private static final Duration TICK = Duration.ofMillis(10);
 
@@ -24,7 +30,10 @@ final class Horizon {
     private long horizon;
     private int socketsThisTurn;
     private int crowdedTurns;
-    private boolean alwaysAwake;
+    private Duration lagWithoutSockets = Duration.ZERO;
+    private boolean watching;
+    private long watchingSince;
+    private final EpollTcpInfo tcp = new EpollTcpInfo();
 
     Horizon(Loop loop) {
         this.loop = loop;
@@ -32,15 +41,33 @@ final class Horizon {
         this.horizon = poll;
     }
 
-    /** For a loop that dates input even while it has no connection. */
-    void keepAwake() {
-        alwaysAwake = true;
-        watch(true);
+    /** For the loop that accepts connections. */
+    void watchPort() {
+        lagWithoutSockets = LONGEST_NAP;
+        watch(watching);
     }
 
     /** With no sockets to watch the loop may sleep. The horizon is then old, which is never wrong. */
     void watch(boolean sockets) {
-        loop.limitPollAge(sockets || alwaysAwake ? LONGEST_LAG : Duration.ZERO);
+        watchingSince = sockets && !watching ? loop.nanos() : watchingSince;
+        watching = sockets;
+        loop.limitPollAge(sockets ? LONGEST_LAG : lagWithoutSockets);
+    }
+
+    /**
+     * The earliest moment at which a caller could have sent on a connection that has just been accepted. After a nap the
+     * kernel knows better than the horizon. A pause of the whole machine shows in the handshake's round trip.
+     */
+    long connectedAfter(EpollSocketChannel accepted) {
+        long earliest = nanos();
+        long now = loop.nanos();
+        long lag = now - earliest;
+        boolean napped = !watching || earliest - watchingSince < 0;
+        if (!napped || lag <= LONGEST_LAG.toNanos() || lag > Intake.PAUSE_NANOS) {
+            return earliest;
+        }
+        accepted.tcpInfo(tcp);
+        return now - Math.min(lag, Entrance.ageNanos(tcp) + TimeUnit.MICROSECONDS.toNanos(tcp.rtt()));
     }
 
     long nanos() {

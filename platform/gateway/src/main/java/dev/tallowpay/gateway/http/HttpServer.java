@@ -53,7 +53,7 @@ public final class HttpServer {
             return new IoLoop(connections, new Entrance(connections, tls));
         });
         // The accept queue is dated by this loop's polls, whether or not it has connections.
-        loops.home().connections().horizon().keepAwake();
+        loops.home().connections().horizon().watchPort();
         loop.every(limits.sweepPeriod(), () -> {
             long sweep = ++sweeps;
             loops.onEach(each -> each.connections().sweepAll(sweep));
@@ -88,7 +88,7 @@ public final class HttpServer {
     }
 
     private void onAccepted(EpollSocketChannel channel) {
-        long connectedAfter = loops.home().connections().horizon().nanos();
+        long connectedAfter = loops.home().connections().horizon().connectedAfter(channel);
         open.incrementAndGet();
         channel.closeFuture().addListener(_ -> {
             if (open.decrementAndGet() == 0 && whenEmpty != null) {

@@ -50,6 +50,7 @@ final class EdgeBench {
     long newsBytes;
 
     long messages;
+    long saves;
 
     Consumer<byte[]> wiretap = _ -> {};
 
@@ -246,6 +247,7 @@ final class EdgeBench {
 
         @Override
         public void save(byte[] report) {
+            saves++;
             savedReport = report;
             savedAt = nanos();
         }

@@ -3,12 +3,16 @@ package dev.tallowpay.gateway.admission;
 import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.gateway.health.Health;
 import dev.tallowpay.rpc.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdleFleetTest {
     private static final int GATEWAYS = 16;
@@ -63,6 +67,44 @@ class IdleFleetTest {
         bench.runUntil(32 * SECOND);
 
         assertThat(Arrays.stream(bench.forwarded, 310, 320).sum()).isBetween(900, 1_200);
+    }
+
+    @Test
+    void whileAllAreIdleTheySkipMostTicksAndSoSaveSeldom() {
+        bench.runUntil(30 * SECOND);
+        long before = bench.saves;
+        bench.runUntil(130 * SECOND);
+
+        assertThat((bench.saves - before) / GATEWAYS)
+                .as("one in ten ticks, of 1,000")
+                .isLessThan(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 203, 224, 249})
+    void aGatewayThatFreezesWhileAllStayIdleIsUnfitAfterThreeReportsTime(int tenths) {
+        List<Health> all = bench.judgeGateways();
+        bench.runUntil(tenths * SECOND / 10);
+        bench.pause(GATEWAYS - 1);
+
+        bench.runUntil(29 * SECOND);
+        assertThat(all.getFirst().view().unfit()).isEmpty();
+        bench.runUntil(35 * SECOND + SECOND / 2);
+        assertThat(all.subList(0, GATEWAYS - 1))
+                .allMatch(health -> health.view().unfit().equals(Set.of(GATEWAYS - 1)));
+    }
+
+    @Test
+    void anIdleGatewayThatIsDrainedSaysSoAtItsNextTickAndIsFitAgainAfterwards() {
+        Health health = bench.judgeGateways().getFirst();
+        bench.runUntil(22 * SECOND);
+        health.drained(true);
+        bench.runUntil(22 * SECOND + SECOND / 5);
+        assertThat(health.view().fit()).isFalse();
+
+        health.drained(false);
+        bench.runUntil(24 * SECOND + SECOND / 2);
+        assertThat(health.view().fit()).isTrue();
     }
 
     private void load(int fromSecond, int toSecond, int perSecond) {

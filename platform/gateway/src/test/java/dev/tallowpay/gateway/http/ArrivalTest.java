@@ -89,6 +89,25 @@ class ArrivalTest {
         assertThat(arrivals.values()).hasSize(100).allMatch(at -> at <= frozenAt);
     }
 
+    /** A busy machine can hold up any one of them. */
+    @Test
+    void aGatewayThatNapsForLackOfConnectionsDatesTheFirstByTheKernel() throws Exception {
+        long[] earlyMillis = new long[7];
+        for (int i = 0; i < earlyMillis.length; i++) {
+            Thread.sleep(120);
+            long dialledAt = System.nanoTime();
+            try (Wire wire = Protocol.HTTP_1.over(gateway.socket())) {
+                wire.send(Call.checkout("k"));
+                long sentAt = System.nanoTime();
+                wire.read();
+                assertThat(arrivals.get("k")).isLessThanOrEqualTo(sentAt);
+                earlyMillis[i] = (dialledAt - arrivals.getOrDefault("k", 0L)) / 1_000_000;
+            }
+        }
+
+        assertThat(Arrays.stream(earlyMillis).min().orElseThrow()).isLessThan(40);
+    }
+
     /** As a caller on a real link would, it sends its request some turns after our last step of the handshake. */
     @ParameterizedTest
     @EnumSource

@@ -75,12 +75,13 @@ final class Comparison {
         reports.hear(from, report);
     }
 
-    void tick() {
+    /** @param resting it then reports half as often, which still keeps its reports fresh */
+    void tick(boolean resting) {
         if (intake.canEndEarlierFormats() && gate.inForce() < KnownCommands.BASE_FORMAT) {
             intake.append(gate.endEarlierFormats());
         }
         // The first goes at once, so that a new leader has the clocks of the others.
-        if (!raft.admitted() || ticks++ % STEP_TICKS != 0) {
+        if (!raft.admitted() || ticks++ % (resting ? 2 * STEP_TICKS : STEP_TICKS) != 0) {
             return;
         }
         int latest = applier.replacements();

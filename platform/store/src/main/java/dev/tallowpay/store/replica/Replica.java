@@ -181,7 +181,7 @@ public final class Replica implements Role {
         parts.snapshots.offerSources(parts.peers);
         for (int tick = 0; tick < ticks; tick++) {
             parts.ages.tick();
-            parts.comparison.tick();
+            parts.comparison.tick(ticks > 1);
             parts.reachability.tick();
             parts.cold.tick();
             parts.diskWait.tick(parts.intake.open() ? parts.applier.worker() : null);

@@ -70,4 +70,4 @@ A larger flush would have stopped applying for longer at a backup's cut or a sna
 
 ## What is left
 
-The cost and the restart pull against each other only because a flush makes sorted rows. A later format could save frozen cells as they are, and make rows far more seldom.
+The cost and the restart pull against each other only because a flush makes sorted rows. Format 9 [saves frozen cells in pages](account-pages.md), and makes rows far more seldom.

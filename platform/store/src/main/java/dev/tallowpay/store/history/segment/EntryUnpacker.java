@@ -22,14 +22,13 @@ final class EntryUnpacker {
     private final Words words;
     private final byte[] bytes;
     private final BlockBuffer out = new BlockBuffer(512);
+    private final BlockBuffer lines = new BlockBuffer(256);
 
     /** Of the entry that was passed last. A part that it lacks is where the next is. */
     private int head;
 
     private int timeAt;
     private int partyAt;
-    private int lines;
-    private int linesAt;
     private long total;
     private int referenceAt;
     private int keyHead;
@@ -51,13 +50,20 @@ final class EntryUnpacker {
 
     /** Returns where the next item begins. */
     int pass(int from) {
-        if (isMessage(from)) {
-            return afterCounted(bytes, from + 1);
-        }
+        return isMessage(from) ? afterCounted(bytes, from + 1) : passEntry(from, false);
+    }
+
+    private int passEntry(int from, boolean unpackingLines) {
         head = Byte.toUnsignedInt(bytes[from]);
         timeAt = from + 1 + (has(Heads.SERIAL) ? Names.SERIAL_BYTES : 0);
         partyAt = afterVarint(bytes, timeAt);
-        referenceAt = passLines(words.after(partyAt));
+        int linesAt = words.after(partyAt);
+        int count = head & Heads.LINES;
+        if (count == Heads.LINES) {
+            count += (int) varint(bytes, linesAt);
+            linesAt = afterVarint(bytes, linesAt);
+        }
+        referenceAt = unpackingLines ? unpackLines(linesAt, count) : passLines(linesAt, count);
         int at = has(Heads.REFERENCE) ? words.after(referenceAt) : referenceAt;
         changeAt = has(Heads.KEY) ? passKey(at) : at;
         transitAt = has(Heads.TOTAL) ? changeAt : afterVarint(bytes, changeAt);
@@ -65,21 +71,11 @@ final class EntryUnpacker {
         return has(Heads.MORE) ? afterCounted(bytes, afterCounted(bytes, otherFieldsAt())) : moreAt;
     }
 
-    private int passLines(int from) {
+    private int passLines(int from, int count) {
         int at = from;
-        lines = head & Heads.LINES;
-        if (lines == Heads.LINES) {
-            lines += (int) varint(bytes, at);
-            at = afterVarint(bytes, at);
+        for (int left = count; left > 0; left--) {
+            at = afterVarint(bytes, words.after(at));
         }
-        linesAt = at;
-        long sum = 0;
-        for (int left = lines; left > 0; left--) {
-            int priceAt = words.after(at);
-            sum += words.numberOf(at) * varint(bytes, priceAt);
-            at = afterVarint(bytes, priceAt);
-        }
-        total = sum;
         return at;
     }
 
@@ -116,11 +112,10 @@ final class EntryUnpacker {
 
     /** The message, as a plain block would have it. */
     Span unpack(int at) {
-        int end = pass(at);
         if (isMessage(at)) {
-            int from = afterVarint(bytes, at + 1);
-            return new Span(bytes, from, end - from);
+            return new Span(bytes, afterVarint(bytes, at + 1), (int) varint(bytes, at + 1));
         }
+        passEntry(at, true);
         out.size = 0;
         unpackIf(Heads.MORE, Entry.KIND_FIELD_NUMBER, moreAt);
         out.number(Entry.TIME_MS_FIELD_NUMBER, varint(bytes, timeAt));
@@ -130,7 +125,8 @@ final class EntryUnpacker {
         if (has(Heads.SERIAL)) {
             out.field(Entry.SERIAL_FIELD_NUMBER, bytes, at + 1, timeAt);
         }
-        unpackLines();
+        out.makeRoom(lines.size);
+        out.copy(lines.bytes, 0, lines.size);
         if (has(Heads.REFERENCE)) {
             unpackName(Entry.REFERENCE_FIELD_NUMBER, referenceAt);
         }
@@ -170,22 +166,28 @@ final class EntryUnpacker {
         }
     }
 
-    private void unpackLines() {
-        for (int at = linesAt; at < referenceAt; ) {
+    /** They have a buffer of their own, since the change comes before them and needs their total. */
+    private int unpackLines(int from, int count) {
+        lines.size = 0;
+        total = 0;
+        int at = from;
+        for (int left = count; left > 0; left--) {
             int length = words.lengthOf(at);
             int quantity = words.numberOf(at);
             int priceAt = words.after(at);
-            out.makeRoom(length);
-            byte[] into = out.bytes;
-            int line = out.begin(Entry.LINES_FIELD_NUMBER);
+            long price = varint(bytes, priceAt);
+            total += quantity * price;
+            lines.makeRoom(length);
+            byte[] into = lines.bytes;
+            int line = lines.begin(Entry.LINES_FIELD_NUMBER);
             int sku = length == 0 ? line + 1 : Puts.begin(into, line + 1, OrderLine.SKU_FIELD_NUMBER, length);
             int to = words.unpack(at, into, sku);
-            to = Puts.number(into, to, OrderLine.QUANTITY_FIELD_NUMBER, Integer.toUnsignedLong(quantity));
-            out.size = to;
-            out.number(OrderLine.PRICE_FIELD_NUMBER, varint(bytes, priceAt));
-            out.end(line);
+            lines.size = Puts.number(into, to, OrderLine.QUANTITY_FIELD_NUMBER, Integer.toUnsignedLong(quantity));
+            lines.number(OrderLine.PRICE_FIELD_NUMBER, price);
+            lines.end(line);
             at = afterVarint(bytes, priceAt);
         }
+        return at;
     }
 
     private void unpackKey() {

@@ -28,8 +28,11 @@ final class WordTable {
 
     private static final int WIDTH = 5;
 
-    /** Callers choose the names, so they must not know this. Nothing that is written depends on it. */
-    private final long factor = ThreadLocalRandom.current().nextLong() | 1;
+    /** Callers choose the names, so they must not know these. Nothing that is written depends on them. */
+    private final long headFactor = ThreadLocalRandom.current().nextLong() | 1;
+
+    private final long firstFactor = ThreadLocalRandom.current().nextLong() | 1;
+    private final long lastFactor = ThreadLocalRandom.current().nextLong() | 1;
 
     private final int[] chains = new int[1 << CHAIN_BITS];
     private final BlockBuffer words = new BlockBuffer(1 << 10);
@@ -41,9 +44,30 @@ final class WordTable {
         long head = (long) number << Integer.SIZE | length;
         if (length > Long.BYTES) {
             packLong(name, from, head, out);
-        } else {
+        } else if (!packAsLately(name, from, head, out)) {
             packShort(name, from, head, out);
         }
+    }
+
+    /** A shortcut without a loop. It does only what {@link #packShort} would. */
+    private boolean packAsLately(byte[] name, int from, long head, BlockBuffer out) {
+        int length = (int) head;
+        if (from > name.length - Long.BYTES || length == 0) {
+            return false;
+        }
+        long chunk = (long) LONG.get(name, from) & (-1L >>> (-Byte.SIZE * length));
+        long digits = Chunks.digitsIn(chunk);
+        long pattern = Chunks.patternOf(chunk, digits);
+        int word = chains[chainOf(head, pattern, 0)];
+        long[] all = records;
+        long token = 2 * (all[word + LINKS] >>> Integer.SIZE);
+        if (((all[word] ^ head) | (all[word + FIRST] ^ pattern) | (token & ~Byte.MAX_VALUE)) != 0) {
+            return false;
+        }
+        int differs = oneUnlessZero(all[word + BYTES] ^ chunk);
+        LONG.set(out.bytes, out.size, token + differs + (Chunks.valuesOf(chunk, digits) << Byte.SIZE));
+        out.size += 1 + (-differs & ((Long.bitCount(digits) + 1) >>> 1));
+        return true;
     }
 
     private void packShort(byte[] name, int from, long head, BlockBuffer out) {
@@ -149,8 +173,8 @@ final class WordTable {
     }
 
     private int chainOf(long head, long first, long last) {
-        long mixed = (head * factor + first) * factor;
-        return (int) (((mixed ^ (mixed >>> Integer.SIZE) ^ last) * factor) >>> (Long.SIZE - CHAIN_BITS));
+        long mixed = head * headFactor + first * firstFactor + last * lastFactor;
+        return (int) (mixed >>> (Long.SIZE - CHAIN_BITS));
     }
 
     private static int oneUnlessZero(long bits) {

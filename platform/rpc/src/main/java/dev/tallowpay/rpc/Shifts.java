@@ -21,13 +21,14 @@ final class Shifts {
     static final int MAX_TEAM_ON_ONE_MACHINE = 4;
 
     /** Fills a node's turns, and takes about half of a core. */
-    private static final double POST_CALLS_PER_S = 15_000;
+    static final double POST_CALLS_PER_S = 15_000;
 
     /** A subset this short has few wake-ups to save, and its callers use all of it whenever one node is slow. */
     private static final int SHORT_LANE = 3;
 
     private final int places;
     private final int lanes;
+    private final double postCallsPerS;
     private final int maxTeam;
     private int posts;
     private int team;
@@ -36,7 +37,8 @@ final class Shifts {
      * @param places the nodes in the subset, rounded up
      * @param lanes so many equal parts of it each have a post at any load, and gain further ones together
      */
-    Shifts(int places, int lanes, boolean oneMachine) {
+    Shifts(int places, int lanes, double postCallsPerS, boolean oneMachine) {
+        this.postCallsPerS = postCallsPerS;
         this.lanes = lanes;
         this.maxTeam = oneMachine ? MAX_TEAM_ON_ONE_MACHINE : MAX_TEAM;
         this.places = places;
@@ -46,14 +48,14 @@ final class Shifts {
     /** @param callsPerS of all callers of the subset together */
     void staffFor(double callsPerS) {
         posts = rotate()
-                ? (int) Math.clamp(lanes * Math.ceil(callsPerS / lanes / POST_CALLS_PER_S), lanes, places)
+                ? (int) Math.clamp(lanes * Math.ceil(callsPerS / lanes / postCallsPerS), lanes, places)
                 : places;
         team = Math.min(maxTeam, Math.ceilDiv(places, posts));
     }
 
     /** For a stretch that is not a subset. */
     static Shifts none() {
-        return new Shifts(1, 1, false);
+        return new Shifts(1, 1, POST_CALLS_PER_S, false);
     }
 
     boolean rotate() {

@@ -17,6 +17,9 @@ final class Subset {
     private static final int NEIGHBOURS = 3;
     private static final int FAR_DETOURS = 5;
 
+    /** A node that hears from only a few gateways has the time for more calls, and each that works has a fixed cost. */
+    private static final int SUBSETS_IN_A_LANE = 2;
+
     /** So many equal parts of a length, from the first on. */
     private record Part(int first, int count, int of) {
         static final Part WHOLE = one(0, 1);
@@ -70,12 +73,14 @@ final class Subset {
         Part ofRing = Part.WHOLE;
         int subsets = 1;
         int lanes = 1;
+        double postCalls = Shifts.POST_CALLS_PER_S;
         if (roster.keepsCallsLocal()) {
             List<Peer> local = beside(roster, self, ring);
             sharers = beside(roster, self, sharers);
             ofRing = new Part(ring.indexOf(local.getFirst()), local.size(), ring.size());
         } else if (self.tier() == Tier.GATEWAY && keepsToOneLane(roster, self)) {
-            lanes = roster.subsets();
+            lanes = Math.ceilDiv(roster.subsets(), SUBSETS_IN_A_LANE);
+            postCalls *= SUBSETS_IN_A_LANE;
         } else if (self.tier() == Tier.GATEWAY) {
             subsets = roster.subsets();
             ofRing = Part.one(shard % subsets, subsets);
@@ -84,6 +89,7 @@ final class Subset {
                 ? new Shifts(
                         Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
                         lanes,
+                        postCalls,
                         roster.machinesAreSelfContained() || self.isOnLoopback())
                 : Shifts.none();
         return new Subset(

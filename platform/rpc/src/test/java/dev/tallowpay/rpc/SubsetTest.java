@@ -69,7 +69,7 @@ class SubsetTest {
             @ForAll boolean oneMachine) {
         Roster roster = roster(gateways, pricing, shards, oneMachine ? InetAddress.getLoopbackAddress() : machine(0));
         int team = oneMachine ? Shifts.MAX_TEAM_ON_ONE_MACHINE : Shifts.MAX_TEAM;
-        double placesPerWorker = Math.max(1, (double) Math.ceilDiv(pricing, roster.subsets()) / team);
+        double placesPerWorker = Math.max(1, (double) Math.ceilDiv(pricing, leastTeams(roster)) / team);
 
         assertThat(Arrays.stream(loads(roster, callsPerGateway))).allMatch(load -> load < 1.04 * placesPerWorker);
     }
@@ -132,18 +132,18 @@ class SubsetTest {
     void onOneMachineAGatewaySendsThePeakOfAllShardsToOneTeamOfFour() {
         Roster roster = roster(40, 120, 10, InetAddress.getLoopbackAddress());
         for (int shard = 0; shard < roster.shards(); shard++) {
-            Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).get(7), Tier.PRICING, shard);
+            Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).get(15), Tier.PRICING, shard);
             // A stall, the peak, and the catching up.
             for (int callsPerS : List.of(0, 2_000, 3_000)) {
                 subset.carry(callsPerS);
                 assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> subset.preferred(0.5, millis)))
-                        .containsOnly(12, 13, 14, 15);
+                        .containsOnly(24, 25, 26, 27);
             }
-            assertThat(IntStream.rangeClosed(12, 15).map(place -> subset.detour(place, 2)))
+            assertThat(IntStream.rangeClosed(24, 27).map(place -> subset.detour(place, 2)))
                     .as("where their calls spill to")
-                    .containsOnly(12, 13, 14, 15);
+                    .containsOnly(24, 25, 26, 27);
         }
-        assertThat(onDuty(roster, 2_000)).hasSize(10);
+        assertThat(onDuty(roster, 2_000)).hasSize(5);
     }
 
     @Test
@@ -252,10 +252,19 @@ class SubsetTest {
 
     private static void assertEvenLoad(Roster roster, int team, int callsPerGateway) {
         // A subset that is longer than a team has spares, until the load calls for all of its nodes.
-        boolean spares = roster.tier(Tier.PRICING).size() > team * roster.subsets();
+        boolean spares = roster.tier(Tier.PRICING).size() > team * leastTeams(roster);
         for (double load : loads(roster, spares ? Integer.MAX_VALUE : callsPerGateway)) {
             assertThat(load).isCloseTo(1, withinPercentage(4));
         }
+    }
+
+    /** On one machine, where the gateways have lanes of their own, two subsets make one. */
+    private static int leastTeams(Roster roster) {
+        List<Peer> gateways = roster.tier(Tier.GATEWAY);
+        boolean ownLanes = gateways.getFirst().isOnLoopback()
+                && gateways.size() >= roster.subsets()
+                && roster.tier(Tier.PRICING).size() > 3 * roster.subsets();
+        return ownLanes ? Math.ceilDiv(roster.subsets(), 2) : roster.subsets();
     }
 
     /** Of each pricing node, over the tier's mean. */

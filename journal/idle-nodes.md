@@ -132,3 +132,28 @@ With hubs it did not, and the frozen one was found in 0.6 s as before. The flaw 
 |---|---|
 | A gateway's 50 looks and 10 ticks a second: 1.2 cores | Fewer looks would date the first request after a lull too early, or trust a machine not to have been paused. Ticks could be halved at most, before they look like a pause. |
 | A resting replica's 40 wake-ups | Half are beats and their replies, which a timeout of 400 ms needs. The rest are pings, state reports and heartbeats. |
+
+## The third attempt
+
+**Goal.** 1,000 idle nodes on 3 cores, where they took 7.2. **It is missed:** one run of `bench/idle --nodes 1000` on a quiet machine of 32 cores took 6.5. The earlier figure is from another such machine.
+
+| Cores | Gateways | Pricing | Ledgers | Stores | Control |
+|---|--:|--:|--:|--:|--:|
+| Before | 2.5 | 0.8 | 0.5 | 3.1 | 0.2 |
+| After | **3.3** | 0.4 | 0.4 | 2.2 | 0.2 |
+
+**The gateways had not fallen quiet.** They had 104 wake-ups a second each, and the cluster sent 25 MB a second, which only their reports can explain. The likely cause is that `up`'s probes count as traffic, whose usual rate takes minutes to fade, and the window begins after 30 s.
+So that run shows nothing of the first two changes below. No change was timed alone; the shares are from a profile of 26 gateways and two shards before them.
+
+| Change | What it removes |
+|---|---|
+| While the whole fleet is idle, a gateway skips its ticks but for those that send or hear a report. It ticks again once any report is half a period overdue. | Most of 36% of a gateway |
+| A gateway without connections looks at its port once a tick, and dates the next connection by the kernel. | About a third of a gateway. One that has a connection still looks 50 times a second. |
+| A node's look at its own counters no longer collects those of the answers. | 3% of an idle gateway, and 5% of one at the peak |
+| The gateways of a machine ask for revocations together. | A shard is read once a second, and not 2.5 times |
+| A gateway keeps to [one lane](one-beat.md). | Nine in ten of the gateways' links to pricing, and their pings |
+| A group on one machine rests however late its timers are, and a resting replica reports its state once a second. | Half of those reports |
+
+`bench/idle` itself divided by its nominal window, which its readings of 1,000 nodes outlasted many times under load. It now times each node's readings, in a process of their own.
+
+What stands in the way: the other tiers take 3.2 cores without the gateways. A store's loop still wakes 48 times a second, at 0.2 ms each, and most of that is heartbeats that a timeout of 400 ms needs. A group that slept would leave a frozen leader for its next caller to find.

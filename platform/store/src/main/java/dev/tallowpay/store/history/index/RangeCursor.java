@@ -9,7 +9,6 @@ final class RangeCursor extends ItemCursor {
     private final long firstKey;
     private final long firstRank;
     private final long lastKey;
-    private final int endPage;
     private final ItemBatch found = new ItemBatch();
     private int nextPage;
     private int nextItem;
@@ -22,13 +21,12 @@ final class RangeCursor extends ItemCursor {
         this.firstRank = firstRank;
         this.lastKey = lastKey;
         nextPage = run.firstPage(partition, firstKey, firstRank);
-        endPage = run.endPage(partition, lastKey);
     }
 
     @Override
     public boolean next() throws IOException {
         while (nextItem == found.count) {
-            if (nextPage >= endPage) {
+            if (!run.reaches(nextPage, partition, lastKey)) {
                 return false;
             }
             readStep();
@@ -44,7 +42,10 @@ final class RangeCursor extends ItemCursor {
     }
 
     private void readStep() throws IOException {
-        int end = Math.min(endPage, nextPage + reader.stepPages());
+        int end = nextPage + 1;
+        while (end < nextPage + reader.stepPages() && run.reaches(end, partition, lastKey)) {
+            end++;
+        }
         reader.open(run, nextPage, end, partition, firstKey);
         run.reads().increment();
         nextPage = end;

@@ -105,6 +105,11 @@ final class RunFile {
         return pagesBefore(partition, key, Long.MAX_VALUE);
     }
 
+    /** Whether there is such a page, and it or a later one may have an item up to this key. */
+    boolean reaches(int page, int partition, long key) {
+        return page < footer.pages() && beginsBefore(page, partition, key, Long.MAX_VALUE);
+    }
+
     /** That begin in the slots from one until another. */
     int pagesOf(int firstSlot, int endSlot) {
         return endPage(IndexKind.PLACES.partition(endSlot) - 1, -1)
@@ -116,16 +121,19 @@ final class RunFile {
         int low = 0;
         for (int high = footer.pages(); low < high; ) {
             int middle = (low + high) >>> 1;
-            int at = middle * RunFooter.FENCE_BYTES;
-            int order = Integer.compare(fences.getShort(at), partition);
-            order = order != 0 ? order : Long.compareUnsigned(fences.getLong(at + Short.BYTES), key);
-            order = order != 0 ? order : Long.compare(fences.getLong(at + Short.BYTES + Long.BYTES), rank);
-            if (order < 0) {
+            if (beginsBefore(middle, partition, key, rank)) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         return low;
+    }
+
+    private boolean beginsBefore(int page, int partition, long key, long rank) {
+        int at = page * RunFooter.FENCE_BYTES;
+        int order = Integer.compare(fences.getShort(at), partition);
+        order = order != 0 ? order : Long.compareUnsigned(fences.getLong(at + Short.BYTES), key);
+        return order == 0 ? fences.getLong(at + Short.BYTES + Long.BYTES) < rank : order < 0;
     }
 }

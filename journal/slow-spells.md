@@ -52,6 +52,8 @@ More nodes served all of 390,000, which six gateways did not, but at about twice
 
 ## Decision
 
+[Rolling merges](rolling-merges.md) have since replaced the second of these.
+
 - `compact` got heaps of 2 GiB, with young generations of 768 MiB, and 256 in a gateway. **That was undone:** capacity did not rise, a busy node held more memory, and no stall had been drilled with it.
 - A merge of runs that has lasted 0.3 s works for a seventh of the time (`MergeRests`), unless a second is under way. So no merge waits the longer for its turn.
 

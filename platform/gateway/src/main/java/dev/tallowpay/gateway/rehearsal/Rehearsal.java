@@ -47,8 +47,8 @@ public final class Rehearsal {
             try {
                 Callers callers = new Callers(stage, tls != null);
                 do {
-                    callers.play(scripts, endsAt);
                     sent += scripts.stream().mapToInt(Script::requests).sum();
+                    callers.play(scripts, endsAt);
                 } while (sent < requests && System.nanoTime() - endsAt < 0);
             } catch (IOException e) {
                 LOG.log(Level.WARNING, "the rehearsal was cut short, so the first callers may wait", e);

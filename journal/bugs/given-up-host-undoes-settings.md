@@ -16,7 +16,9 @@
 
 Only the last was built. Our first merge kept the spec's count of removed issuers. By reading, the store would then have refused all gateways if the other history had removed more, so the merge counts one more than both.
 
-**Tests.** `ControlGroupTest.aHostFromAHistoryThatWasGivenUpUndoesNoLaterApply`, `norALaterChangeOfTheTokenKey`, and `aViewThatHasGoneOnFromTheLastApplyIsTakenWhole`. They give the host only its view. It was not run on real processes, nor with a group more.
+**Tests.** `ControlGroupTest.aHostFromAHistoryThatWasGivenUpUndoesNoLaterApply`, `norALaterChangeOfTheTokenKey`, and `aViewThatHasGoneOnFromTheLastApplyIsTakenWhole`. They give the host only its view.
+
+**A gap in that fix.** A model-run outside test on three real hosts showed that the given-up key still returned if its history had retired more keys. We had taken any key below the other ring's floor for one that it had retired. Now the other ring must list each of our keys, and a kept key gets a version at or above that ring's floor. `norOneThatRetiredMoreTokenKeys` shows it.
 
 **Cost.** Up to 260 bytes in the view.
 

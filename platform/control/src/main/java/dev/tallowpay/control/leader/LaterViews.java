@@ -7,6 +7,7 @@ import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
 import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Key;
 import dev.tallowpay.control.wire.KeyKind;
 import dev.tallowpay.control.wire.KeyRing;
 import dev.tallowpay.control.wire.Spec;
@@ -50,7 +51,7 @@ final class LaterViews {
             }
         }
         if (!follows(later.getTokenKeys(), own.getTokenKeys())) {
-            Keys.put(draft, KeyKind.TOKEN, own.getTokenKeys().toBuilder());
+            Keys.put(draft, KeyKind.TOKEN, atOrAbove(later.getTokenKeys().getFloor(), own.getTokenKeys()));
             draft.because("kept the token keys");
         }
         return draft.changed() ? draft.edit().build() : later;
@@ -75,11 +76,24 @@ final class LaterViews {
                         == own.getApplyDigests(own.getApplyDigestsCount() - 1);
     }
 
-    /** A ring only gains keys, and drops those below its floor, which only rises. */
+    /** A ring only gains keys, remembers those that it has retired, and never lowers its floor. */
     private static boolean follows(KeyRing later, KeyRing own) {
-        return later.getFloor() >= own.getFloor()
-                && Keys.accepted(own).stream()
-                        .allMatch(key -> key.getVersion() < later.getFloor()
-                                || Keys.versionOf(later, key.getSecret()) == key.getVersion());
+        return later.getFloor() >= own.getFloor() && namesOf(later).containsAll(namesOf(own));
+    }
+
+    private static List<Key> namesOf(KeyRing ring) {
+        return ring.getKeysList().stream()
+                .map(key -> key.toBuilder().clearSecret().build())
+                .toList();
+    }
+
+    /** A store group of the other history refuses every version below that one's floor, so the accepted keys get later ones. */
+    private static KeyRing.Builder atOrAbove(int floor, KeyRing keys) {
+        int rise = Math.max(0, floor - Math.max(1, keys.getFloor()));
+        KeyRing.Builder ring = keys.toBuilder().setCurrent(keys.getCurrent() + rise);
+        ring.getKeysBuilderList().stream()
+                .filter(key -> key.getVersion() >= keys.getFloor())
+                .forEach(key -> key.setVersion(key.getVersion() + rise));
+        return ring.setFloor(Math.max(floor, keys.getFloor()));
     }
 }

@@ -258,6 +258,52 @@ final class ControlGroupTest {
     }
 
     @Test
+    void norOneThatRetiredMoreTokenKeys() {
+        ClusterState view = afterTokenKeys("a", "b");
+        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        ByteString secret = replaceTokenKey(sim, "c");
+
+        returnWith(sim, view);
+
+        assertThat(Keys.accepted(sim.judge.latest().getTokenKeys()))
+                .singleElement()
+                .satisfies(key -> {
+                    assertThat(key.getSecret()).isEqualTo(secret);
+                    assertThat(key.getVersion())
+                            .isGreaterThanOrEqualTo(view.getTokenKeys().getFloor());
+                });
+    }
+
+    @Test
+    void aViewThatHasGoneOnToRetireTheKeyIsTakenWhole() {
+        ClusterState view = afterTokenKeys("a", "b");
+        Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        replaceTokenKey(sim, "a");
+
+        returnWith(sim, view);
+
+        assertThat(Keys.accepted(sim.judge.latest().getTokenKeys())).isEqualTo(Keys.accepted(view.getTokenKeys()));
+    }
+
+    /** The stores of its history do not return with it, so it may not say what they refuse. */
+    private static ClusterState afterTokenKeys(String... letters) {
+        Sim other = Sim.of(7, Topologies.spec("a b c", 1, 3));
+        for (String letter : letters) {
+            replaceTokenKey(other, letter);
+        }
+        ClusterState.Builder view = other.judge.latest().toBuilder();
+        view.getTokenKeysBuilder().clearRetiredBelow();
+        return view.setVersion(view.getVersion() + 1_000).build();
+    }
+
+    private static ByteString replaceTokenKey(Sim sim, String letter) {
+        ByteString secret = ByteString.copyFromUtf8(letter.repeat(64));
+        sim.finish(
+                sim.admin(admin -> admin.rotate(KeyKind.TOKEN, secret).thenCompose(_ -> admin.retire(KeyKind.TOKEN))));
+        return secret;
+    }
+
+    @Test
     void aViewThatHasGoneOnFromTheLastApplyIsTakenWhole() {
         Sim sim = Sim.of(7, Topologies.spec("a b c", 1, 3));
         sim.finish(sim.apply(Topologies.spec("a b c", 1, 3).setSettings("given up 1")));

@@ -15,6 +15,7 @@ final class Suspensions {
     private final Clock clock;
     private final InstantSource wall;
     private long lead;
+    private long lookedInMillis = Long.MIN_VALUE;
     private boolean any;
     private long noticedAt;
 
@@ -24,7 +25,17 @@ final class Suspensions {
         this.lead = wallsLead(clock.nanos());
     }
 
+    /** A wall clock that still shows the same millisecond has not been put forward. */
     boolean anySince(long instant) {
+        long millis = wall.millis();
+        if (millis != lookedInMillis) {
+            lookedInMillis = millis;
+            look();
+        }
+        return any && noticedAt - instant >= 0;
+    }
+
+    private void look() {
         long now = clock.nanos();
         long gained = wallsLead(now) - lead;
         if (gained > LEAST_NANOS) {
@@ -34,7 +45,6 @@ final class Suspensions {
         if (gained > LEAST_NANOS || gained < 0) {
             lead += gained;
         }
-        return any && noticedAt - instant >= 0;
     }
 
     private long wallsLead(long now) {

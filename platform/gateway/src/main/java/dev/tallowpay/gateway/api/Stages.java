@@ -33,7 +33,10 @@ public final class Stages {
 
         void add(Runnable task) {
             if (count == tasks.length) {
-                tasks = Arrays.copyOf(tasks, 4 * count);
+                // Arrays.copyOf would make it by reflection.
+                Runnable[] more = new Runnable[4 * count];
+                System.arraycopy(tasks, 0, more, 0, count);
+                tasks = more;
             }
             tasks[count++] = task;
         }

@@ -105,3 +105,37 @@ We suspect the store's wait for a throng, which 32 callers who all wait set off 
 It was not kept, since its one run showed nothing: even quotes, which it cannot touch, were 40% slower then.
 
 A refund now waits for its credit. Before 18b05003, refunds of one order could wait for 38 s in this benchmark. Pages of 500 have a p99 of a second in both builds, for a reason that we did not look for.
+
+## Two causes mended
+
+**The wait for a throng was the cause.** Each round of 32 callers who all wait spent a further millisecond waiting for more. Now two rounds in a row whose wait brings nobody switch it off, but for one round in 32.
+Rounds of over 128 requests still wait, since theirs come in bunches. It costs a group whose callers change from the one kind to the other up to 32 short rounds.
+
+**A page of 10 orders read 110 events, and searched the history for the status of each.** The ledger looks 100 events ahead, in case few are orders. It now also says how many orders it wants, and the store stops there. An earlier store ignores that, and the page is the same.
+
+`bench/endpoints/run 100000`, one build at a time on eight cores of a busy machine. Cells are the median in ms, and the CPU-µs of all nodes. The last build, a2d58951, had its data in memory, so its writes do not compare with the others'.
+
+| Request | Input | bc56b39e | 9b535791 | a2d58951 |
+|---|---|--:|--:|--:|
+| account | 10 orders | 1.7; 39 | 2.7; 55 | 1.7; 45 |
+| account | 100,000 orders | 1.6; 38 | 2.8; 54 | 1.5; 38 |
+| orders, page of 10 | 10 orders | 2.4; 108 | 3.1; 91 | 2.4; 68 |
+| orders, page of 10 | 100,000 orders | 16.9; 935 | 11.4; 721 | 3.9; 179 |
+| events, page of 10 | 10 orders | 1.7; 48 | 3.1; 80 | 2.1; 59 |
+| events, page of 10 | 100,000 orders | 2.2; 61 | 2.8; 77 | 2.9; 76 |
+| orders, page of 500 | 100,000 orders | 21.2; 5,563 | 40.8; 3,887 | 41.9; 3,109 |
+| events, page of 500 | 100,000 orders | 14.4; 1,461 | 20.6; 1,204 | 13.8; 1,600 |
+| cart | 1 line | 1.5; 37 | 2.8; 41 | 7.8; 116 |
+| look up key | | 1.9; 51 | 2.5; 60 | 3.3; 72 |
+| order | 1 line | | 2.8; 65 | 1.4; 35 |
+| products | page of 100 | | 5.5; 164 | 4.5; 219 |
+
+Each is one run, and **one build's rows differ by up to three times between runs:** the 7.8 was 4.5 and 2.9 in two others. So we also ran the last two builds at the same time, twice, with both in memory. The machine was overloaded by then.
+
+| Of 33 rows, a2d58951's median was | Rows |
+|---|---|
+| Lower in both runs | 15, among them accounts, events, keys' look-ups, replays and payouts. Checkouts of a limited product took 4.8 and 4.3 ms, against 13.2 and 11.6 |
+| Higher in both | Checkouts of one line (5.5 and 3.5 ms, against 3.8 and 3.4), refunds (12.2 and 6.4, against 8.6 and 5.6), closes (3.3 and 3.6, against 3.0 and 2.8), pages of 100 products (8.5 and 10.7, against 7.8 and 5.3), offers of one line (2.1 and 1.1, against 1.5 and 1.0), and orders of 100 lines (5.8 and 3.8, against 5.3 and 3.6) |
+
+**So it is not shown that none is slower than in 9b535791.** That takes a quiet machine. Pages of products are the likeliest real loss: the store took 167 to 319 µs for one in four runs, against 103 to 180 in three. We did not find why.
+A refund stays slower than in bc56b39e, since it takes a second round to see its credit. We did not trace the p99 of a second that pages of 500 have in some runs of every build.

@@ -67,6 +67,16 @@ New clusters, before the rule for hiccups. 100% is 380. The load began at once, 
 | 1,140 | 9, with 384 MiB young, and the same target | 101, 145, 178, 153, 158, 190 | 38 |
 | 1,140 | 6 | 25, and no more figures | 105 |
 
+With all the changes, 8 gateways with 384 MiB young, and a climb of 6 s:
+
+| Offered | Swamped target | Good, by 10 s | Read a second, at the end | Steal |
+|--:|--:|---|--:|--:|
+| 494 | 20 ms | 181, 321, 361 | 487 | 47 |
+| 1,140 | 20 ms | 169, 218, 204, 241, 275 | 491 | 5 |
+| 1,140 | 50 ms | 165, 230, 223, 275, 252 | 527 | 62 |
+
+A search on a like machine held 353. **So the goal is missed on 32 cores.** At 1.4 times that, goodput passes 90% only after the first 10 s. At 3.2 times, it is 63% over the first 50 s and 78% at their end.
+
 ## What failed
 
 | Option | Result |
@@ -78,6 +88,7 @@ New clusters, before the rule for hiccups. 100% is 380. The load began at once, 
 ## What stands in the way
 
 - **A drill at three times capacity gives the nodes 20 of 32 cores,** where a search gives them 24. That alone is 83%. `capacity --mix overload` searches on the same 20.
+- **With three shards, two fifths of what is read is still refused,** against a tenth with one. We take the cause to be that `Excess` follows the shard with most room, and some shard nearly always has a little. Guessing the shard from the token at a glance is the next thing to try.
 - **Six gateways' loops are full** at 310 served and 830 refused, and at about 375 served and 120 refused.
 - **A new cluster of 21 nodes compiles for half a minute.** A store's checkout costs 48 µs at first and 27 later, beside three cores of compilers. JDK 25 cannot keep compiled code.
 - **The generator ends near 1.25 million a second.** It took 10 to 10.8 of its 12 cores for 1.14 million. Its profile is flat: a fifth is cache misses in the client's own logic, which it runs for each device.

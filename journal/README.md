@@ -40,6 +40,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [One admission controller](admission-core.md): measured beside the edge that it replaced.
 - [Swamping](swamping.md): three times capacity for ten minutes.
 - [The short queue's trap](short-queue-trap.md): a rising load was taken for swamping.
+- [Goodput past the limit](goodput-past-the-limit.md): cheap refusals, fewer calls in flight, and a new cluster's first minute.
 
 ## The gateway
 
@@ -50,7 +51,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A gateway's cost](gateway-cost.md): the CPU of one request.
 - [The tiers' cost](tiers-cost.md): turns, collections, the compiler's flags, and each tier's floor.
 - [Why a gateway costs three times its benchmark](hyper-threads.md): busy cores, wake-ups, stages, shapes, and an ordinary mix's tail.
-- [Every endpoint](endpoints.md): small and large inputs, against 0.3.0.
+- [Less work in the gateway, pricing and the ledger](front-tiers.md): what each edit gained, and why fetching a reply's objects ahead lost.
+- [Every endpoint](endpoints.md): small and large inputs, against earlier builds.
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
 - [A connection for each device](a-connection-each.md): what one costs, and how our client's handshakes fed an outage.
 - [Devices keep their connections](devices-keep-their-connections.md): a client that sends once, and paced handshakes.
@@ -84,6 +86,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Lanes and turns](lanes-and-turns.md): one loop a node, and subsets of peers. *Its fixed pause is superseded by [batching](batching.md).*
 - [Flat calls](flat-calls.md): requests read in place, and what a lambda, a clock reading and huge pages cost.
 - [Shifts](shifts.md): who in a subset does the work.
+- [One beat for a crowded machine](one-beat.md): a timetable for all tiers, and the ones that lost.
 - [The catalog copy](catalog-copy.md): how a pricing node gets its prices.
 - [The settlement relay](settlement-relay.md): who carries the outbox.
 - [Lost history](lost-history.md): shards that disagree about what they have settled.
@@ -127,7 +130,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Bulky answers](bulky-answers.md): bounding answers too.
 - [Format 4](format-4.md): sealed segments, holds and stock, and what a checkout costs.
 - [Sealed history in files](sealed-history.md): segments, their indexes and filters.
-- [Seals and merges in arrays](flat-seals.md): their cost, eight runs at once, and why seals are not paced.
+- [Seals and merges in arrays](flat-seals.md): their cost, eight runs at once, and why seals are not paced. *Its merges are superseded by [rolling merges](rolling-merges.md).*
 - [Named starts](named-starts.md): how the end of a doubt outlasts an election.
 - [Slots from the archive](slots-from-the-archive.md): where `accept-loss` finds what no node has.
 - [The archive](archive.md): old history in a folder or in S3.
@@ -142,8 +145,13 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The store's loop and log](store-loop.md): searches in batches, longer rounds, and a stall twice a second.
 - [Accounts in cells](account-cells.md): changed in place, and how rare a flush may be.
 - [The flat store](flat-store.md): its design, what became of each part, and what stands in the way.
-- [Records in the log](logged-records.md): what format 7 saves each replica, and why credits are packed at their destination.
+- [Records in the log](logged-records.md): what format 7 saves each replica, and why credits are packed at their destination. *Its layout is superseded by [the dense log](dense-log.md).*
 - [One record for every movement of money](flat-posting.md): a third off applying, and five wrong guesses.
+- [A dense log](dense-log.md): checkouts and credits as compressed columns.
+- [Packed blocks](packed-blocks.md): half the bytes in sealed history, without a compressor.
+- [Rolling merges, and one filter](rolling-merges.md): indexes at the pace of the seals, and the log's retired files.
+- [Accounts in pages](account-pages.md): flushes that seldom make rows.
+- [Cheaper applying](cheap-applying.md): overlapping misses, huge pages, and a goal that was missed.
 - [The feed of all orders](feed.md): a cursor of slots and times, with nothing stored.
 - [Bounds in bytes](bounds-in-bytes.md)
 - [Offers, revocations and wrong clocks](clocks.md)
@@ -177,6 +185,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The operator's guards go by commits](guards.md)
 - [Telling a later view from a given-up one](kept-views.md)
 - [Moves of the archive](moves-of-the-archive.md)
+- [The wrong answers that stay open](what-stays-open.md): which no design can cure, and which cures cost too much.
 
 ## JVMs and cold starts
 

@@ -101,7 +101,7 @@ In an earlier pair in clear text, on a busy machine, adding to a short cart was 
 | top-up |  | 8.0 / 8.0 | 68.2 / 14.7 | 341 / 393 |
 
 **The aim that none be slower is not met:** 15 of the 24 medians are. Reading an account or a short cart took 0.5 to 1.3 ms longer here, and no less in an earlier run.
-We suspect the store's wait for a throng, which 32 callers who all wait set off in vain. A patch for 1bc1dd05 spares them it.
+We suspect the store's wait for a throng, which 32 callers who all wait set off in vain. A patch for 1bc1dd05 spared them it.
 It was not kept, since its one run showed nothing: even quotes, which it cannot touch, were 40% slower then.
 
 A refund now waits for its credit. Before 18b05003, refunds of one order could wait for 38 s in this benchmark. Pages of 500 have a p99 of a second in both builds, for a reason that we did not look for.

@@ -53,7 +53,7 @@ On 32 cores, in 240 s of `compact` offered 350,000 a second, all nine replicas' 
 
 ## What else makes a spell
 
-**The log deleted its segments in bursts, and wrote most twice.** A flush retires about eight at once, and only one was kept as the spare. Seven were deleted, each with its discard, and seven successors were filled with zeros in 64 syncs each. Up to 16 are now kept. This was found by reading, and not timed by itself. The log's entries became smaller in the same hour.
+**The log deleted its segments in bursts, and wrote most twice.** A flush retires about eight at once, and only one was kept as the spare. Seven were deleted, each with its discard, and seven successors were filled with zeros in 64 syncs each. Up to 16 are now kept. This was found by reading, and not timed by itself. The log's entries became smaller at the same time.
 
 **The generator's history was never synced.** In that long run the disk wrote 840 MB/s for 2 s after 276 s, and the syncs' p99 rose to 98 ms. By then about 9 GB of history were dirty, which is the tenth of the memory at which Linux begins to write. It is now synced every 2 MiB. The run was not repeated, so the cause is inferred.
 

@@ -172,10 +172,13 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [While `accept-loss` ran, a held order was called gone, and then came back](core-returned-hold-precedes-complete-through.md)
 - [The feed's 400s could not be told apart](feed-400s-look-alike.md)
 - [A feed's cursor missed its 400](feed-cursor-misses-its-400.md)
+- [A feed's cursor missed a restore](feed-cursor-misses-a-restore.md)
+- [A cursor was refused though both its last events survived](feed-refuses-a-surviving-tie.md)
 - [A sale came in the feed under a second id](feed-second-id-after-loss.md)
 - [A merchant who kept trying lost a hold at the edges of an archive's outage](holds-lost-at-an-outages-edges.md)
 - [A failed read told a feed reader that its events were lost](links-cursor-check-hides-read-error.md)
 - [Concurrent fundings took an operator below its floor](links-fundings-pass-the-floor.md)
+- [Pledges went wrong after a loss, and returned fees passed the floor](pledges-and-fees-miss-the-floor.md)
 - [A funding that was `refused` had bound its key](links-refused-funding-binds-key.md)
 - [A funder got a lost funding back without its key](losses-funding-comes-back-without-key.md)
 - [A shopper without money can keep a limited product from being sold](market-penniless-shopper-blocks-product.md)
@@ -262,6 +265,8 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [A rollback brought back a removed issuer, and dropped `offers: required`](ops-rollback-undoes-settings.md)
 - [The archive's outage stopped a feed reader who kept up](record-feed-stops-without-archive.md)
 - [A segment that a move had trimmed could not be logged as archived](archive-refuses-a-trimmed-segment.md)
+- [One call that hung ended a group's marks](archive-one-hung-call-ends-the-marks.md)
+- [Damage to the backup's older objects went unseen](backup-older-objects-rot-unseen.md)
 
 ## Shape, folders and keys
 
@@ -408,6 +413,7 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [The shipped manifests left the admin ports open to every pod](kubernetes-admin-ports-open.md)
 - [`apply` left a tier's only node on a drained host](ops-drained-host-keeps-the-only-ledger.md)
 - [One disk of a given-up history took half the accounts away](ops-given-up-disk-undoes-settings.md)
+- [A host from a history that was given up undid later settings](given-up-host-undoes-settings.md)
 - [A replica whose disk hung counted as sound](ops-hung-disk-passes-stop-and-check.md)
 - [The documented 500 limits were refused, and a mistyped one passed in silence](ops-limits-refused-or-mistyped.md)
 - [Two `stop`s at once halted a shard](ops-overlapping-stops-halt-a-shard.md)

@@ -155,7 +155,7 @@ final class Upkeep implements AutoCloseable {
         start(renewal, () -> renewal.isLoad() ? Long.MAX_VALUE : RENEWED_BYTES_PER_SECOND, () -> loading = false);
     }
 
-    /** @param worked runs on the chore's thread, even while changes fail */
+    /** @param worked runs on the chore's thread if its work succeeded, even while changes fail */
     private void start(Chore chore, LongSupplier bytesPerSecond, Runnable worked) {
         chores++;
         Runnable ended = () -> {
@@ -167,16 +167,13 @@ final class Upkeep implements AutoCloseable {
                     () -> hurried ? Long.MAX_VALUE : bytesPerSecond.getAsLong(),
                     System::nanoTime,
                     LockSupport::parkNanos);
-            try {
-                chore.work(bytes -> {
-                    if (closing) {
-                        throw new InterruptedIOException("the history is closing");
-                    }
-                    pace.made(bytes);
-                });
-            } finally {
-                worked.run();
-            }
+            chore.work(bytes -> {
+                if (closing) {
+                    throw new InterruptedIOException("the history is closing");
+                }
+                pace.made(bytes);
+            });
+            worked.run();
             return () -> {
                 chore.finish();
                 publish.run();

@@ -176,6 +176,7 @@ class FileHistoryTest {
         FileHistory bad = open("a", name);
 
         Awaitility.await().until(() -> bad.takeDamage().isPresent());
+        assertThat(bad.isLoaded()).isFalse();
     }
 
     @Test

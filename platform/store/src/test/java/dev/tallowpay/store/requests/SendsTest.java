@@ -17,22 +17,24 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SendsTest {
     private final Random random = new Random(1);
     private int longestReference = 65_600;
 
-    /** The longer references repeat so much that the text is stored as it is. */
+    /** The longer references repeat so much that the text is stored as it is, and fewer fit in a message. */
     @ParameterizedTest
-    @ValueSource(ints = {201, 65_600})
-    void packingKeepsEveryNoticeAndItsChecksum(int referenceBytes) {
+    @CsvSource({"201, 2000", "65600, 900"})
+    void packingKeepsEveryNoticeAndItsChecksum(int referenceBytes, int notices) {
         longestReference = referenceBytes;
-        Parcel sent = parcelOf(900);
-        Parcel packed = Sends.of(sent).packed();
+        for (int checked = 0; checked < 2_000; checked += notices) {
+            Parcel sent = parcelOf(notices);
+            Parcel packed = Sends.of(sent).packed();
 
-        assertThat(packed.getSendsCount()).as("left as they came").isBetween(150, 450);
-        assertThat(describe(Sends.of(packed))).isEqualTo(describe(Sends.of(sent)));
+            assertThat(packed.getSendsCount()).as("left as they came").isBetween(notices / 6, notices / 2);
+            assertThat(describe(Sends.of(packed))).isEqualTo(describe(Sends.of(sent)));
+        }
     }
 
     @Test

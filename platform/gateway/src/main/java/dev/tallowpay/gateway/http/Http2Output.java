@@ -36,8 +36,11 @@ final class Http2Output {
     /** Past this, a buffer goes to the socket at once: growing it would cost more than the write. */
     private static final int FULL_BUFFER_BYTES = 60 * 1_024;
 
-    /** Leaves room for the 101 and the other frames in the 32 KiB that curl can take before it has switched. */
-    private static final int UPGRADE_WINDOW_BYTES = 16 * 1_024;
+    /**
+     * Leaves room for the 101 and the other frames in one 16 KiB buffer of java.net.http, which may lose a second buffer
+     * while it switches. curl can take 32 KiB.
+     */
+    private static final int UPGRADE_WINDOW_BYTES = 12 * 1_024;
 
     private final Connection connection;
     private final ChannelHandlerContext context;

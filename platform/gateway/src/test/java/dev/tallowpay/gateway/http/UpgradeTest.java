@@ -23,6 +23,9 @@ class UpgradeTest {
     /** What curl 7.88 can take along with the 101. */
     private static final int CURL_BUFFER_BYTES = 32_768;
 
+    /** What java.net.http can take along with the 101. It may lose what it reads into a second buffer. */
+    private static final int JDK_BUFFER_BYTES = 16_384;
+
     @AutoClose
     private final TestGateway gateway = new TestGateway(new HeldEdge());
 
@@ -45,7 +48,7 @@ class UpgradeTest {
             assertThatThrownBy(() -> socket.getInputStream().transferTo(received))
                     .isInstanceOf(SocketTimeoutException.class);
             assertThat(received.toString(US_ASCII)).startsWith("HTTP/1.1 101");
-            assertThat(received.size()).isLessThan(CURL_BUFFER_BYTES);
+            assertThat(received.size()).isLessThan(JDK_BUFFER_BYTES);
         }
     }
 

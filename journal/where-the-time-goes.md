@@ -232,3 +232,57 @@ The compiler's flags were tried once more, one cluster each, while the host took
 | Only the usual trap limits | 53.5 | 1.6 |
 
 I had hoped for the 15% that the front tiers gain side by side. Compiling eats it for the first minutes, and the 4% of the trap limits are paid for [at the first fault](first-fault.md). The flags stay.
+
+## With format 9
+
+All runs are single ones on machines of family 25, with 8 gateways, and no history was checked. Three runs from which the host took 4 to 13 cores are left out.
+
+| Build | 93c8f0ed | a7e212ea | e1901253 |
+|---|--:|--:|--:|
+| Method | `bench/phases/run`, a new cluster | The search for capacity | A fixed rate, after 60 s |
+| Offered a second; good | 380,000; 89% | 353,000; 100% | 380,000; 100% |
+| p50; p99, ms | 237; 334 to 619 | p99 46 | 22 to 26; 45 to 79 between spells |
+| CPU-µs; times the floor of 31 | 58; 1.9 | 47; 1.5 | 44; 1.4 |
+| Gateway; pricing; ledger; store | 18.4; 5.0; 5.3; 29 | 12.1; 3.9; 4.2; 26.8 | 12.1; 3.9; 4.4; 23.7 |
+| The store's: apply; seal; loop | 9.2; 8.2; 5.9 | 9.0; 7.0; 6.3 | 8.1; 5.3; not read |
+
+The last column has no table of phases. At 330,000 a second on a7e212ea, loops waited for a core 2 to 5% of the time, 7 of the nodes' 24 cores were idle, and 170 s passed without a spell of the product's own.
+
+**The first column nearly misled us.** Each part had gained on eight quiet cores, and the sum had gained nothing. Denser bytes cost instructions, and on a full machine time follows instructions, since a sibling thread already fills the waits for memory.
+The first packed blocks also wasted three hashes a checkout. The [log](dense-log.md), the [blocks](packed-blocks.md) and the [merges](rolling-merges.md) have their own pages.
+
+### Sharing the cores, again
+
+In that first run a leader's loop waited for a core a quarter of the time, so I tried [`place.py`](../experiments/placing-threads/place.py) again, now counting a follower's applying as background. At 330,000 a second, three rounds of 6 s:
+
+| | Median p99 by 2 s, ms | Worst |
+|---|--:|--:|
+| As shipped | 40 | 45 |
+| Background under `SCHED_IDLE` | 43 | 124 |
+| Background nicer, and short slices for the rest | 52 | 67 |
+| Background on a third of the cores | 60 | 299 |
+| The same, and nothing else there | 44 | 205 |
+| Seals, flushes, merges and compilers alone on a quarter | 36 | 45 |
+
+The waiting was a result of overload, and not its cause. The last row's gain is within what the first varies by, so nothing was kept.
+
+### Shorter turns
+
+With cores idle and a median of 22 ms, a checkout mostly waits for turns and rounds. [A patch](../experiments/shorter-turns) changed them in one cluster at 380,000 a second, twice for 6 s each. Periods within a spell are left out.
+
+| Turn; under full pressure; longest round, ms | p50 | p99 by 2 s | Cores |
+|---|--:|--:|--:|
+| 1; 2; 8, as shipped | 22 to 26 | 47 to 79 | 16.8 |
+| 1; 1; 8 | 17 to 18 | 35 to 44 | 16.7 |
+| 1; 2; 4 | 22 to 25 | 45 to 56 | 17.3 |
+| 1; 1; 3 | 16 to 19 | 42 to 67 | 16.8 to 17.7 |
+| 0.5; 1; 3 | 15 to 19 | 37 to 62 | 18.1 |
+| 0.5; 0.5; 2 | 13 to 16 | 32 to 59 | 17.8 to 18.2 |
+
+Turns that pressure does not lengthen save 5 ms at no visible cost. That was not kept yet, since it has not been drilled under overload.
+
+### What stands in the way of 440,000
+
+1. **CPU.** 44 µs would fill 19.4 of 24 cores, and the p99 passes 50 ms near 17. Applying, sealing and the stores' loops take about 19 of the 44, and each profile is flat. The next large step is to seal on one replica.
+2. **Spells of 6 to 10 s remain near the limit.** The run at 380,000 had three in 96 s, with medians of 30 to 134 ms and nothing stolen. The constants were changing meanwhile. We did not trace them.
+3. **A new cluster compiles for 30 s,** and serves [about half](goodput-past-the-limit.md) of its capacity at first.

@@ -41,6 +41,7 @@ def place(way, sampler, first):
     pinned = [t for t in loops if tier(t) == "gateway"] * ("g" in way)
     pinned += stores[: len(stores) // 3] * ("l" in way)
     pinned += [t for t in loops if tier(t) in ("pricing", "ledger")] * ("m" in way)
+    followers = {t.pid for t in stores[len(stores) // 3 :]}
     for t in mine:
         with suppress(OSError):
             allowed = first.setdefault(t, os.sched_getaffinity(t.tid))
@@ -50,15 +51,20 @@ def place(way, sampler, first):
                 allowed = {cores[pinned.index(t)]}
             elif pinned:
                 allowed = cores[len(pinned) :]
-            if t.kind in BACKGROUND:
+            if t.kind in BACKGROUND or ("f" in way and t.kind == "apply" and t.pid in followers):
                 if "i" in way:
                     policy, allowed = os.SCHED_IDLE, cores
                 if "b" in way:
                     policy, nice = os.SCHED_BATCH, 15
                 if "q" in way:
                     allowed = cores[-len(cores) // 4 :]
-            elif "s" in way and tier(t) != "gateway":
-                slice_ns = 300_000
+                if "t" in way:
+                    allowed = cores[-len(cores) // 3 :]
+            else:
+                if "s" in way and tier(t) != "gateway":
+                    slice_ns = 300_000
+                if "x" in way:
+                    allowed = cores[: -len(cores) // (3 if "t" in way else 4)]
             schedule(t.tid, allowed, policy, nice, slice_ns)
 
 

@@ -45,8 +45,10 @@ public final class ReportFile implements ReportStore {
     private long saves;
     private volatile boolean failing;
 
+    /** Makes the file if there is none, since an idle gateway may not save for long. So do not call it on the loop. */
     public ReportFile(Path file) {
         this.file = file;
+        write(ByteBuffer.allocate(0), false);
     }
 
     @Override

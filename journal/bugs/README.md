@@ -603,6 +603,7 @@ A fixed bug's script is deleted once a test in CI stands for it. Those of the AP
 - [HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502](clients-haproxy-passes-upgrade-on.md)
 - [The switch for hidden retries stopped the Java client from failing over](clients-hidden-retries-switch-breaks-failover.md)
 - [`GuardedHttpClient` outlived its deadline](clients-http-deadline-restarts.md)
+- [Java's client lost bytes while it switched to HTTP/2](clients-java-upgrade-loses-bytes.md)
 - [On Jetty some answers left without a hint](clients-jetty-hints-missing.md)
 - [nginx dropped an outer balancer's Spent-Seconds](clients-nginx-drops-spent-seconds.md)
 - [The nginx file did not say how to reach gateways with TLS](clients-nginx-no-tls.md)
